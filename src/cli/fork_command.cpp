@@ -19,6 +19,7 @@
 #include "fork/snapshot_search.h"
 #include "launch/feeder.h"
 #include "launch/interrupts.h"
+#include "launch/life_cycle.h"
 #include "rover/inherited_drive.h"
 #include "rover/rover_files.h"
 
@@ -190,6 +191,7 @@ void fork_run(ForkArguments arguments) {
   LaunchOptions& options = arguments.options;
   check_folder(options.out);
   start_nodes_for(RunFolder::open(arguments.parent), options.machines);
+  progress_of_source(RunFolder::open(arguments.parent));
   std::optional<ScratchRun> scratch;
   std::optional<Parent> parent(arguments.parent);
   check_numerics(parent->run());

@@ -91,7 +91,7 @@ void replay(Arguments& arguments) {
   }
   check_folder(options.out);
   start_nodes_for(source, options.machines);
-  const Progress progress = Connection(source).certain_progress();
+  const Progress progress = progress_of_source(source);
   options.paced = false;
   if (options.machines.copies == 0) options.machines.copies = setup.options.copies;
   options.first_tick = setup.options.first_tick;
@@ -158,7 +158,7 @@ void resume(Arguments& arguments) {
   }
   if (!at_end && !folder.manifest().source.empty() && !setup.model.sensors.empty()) {
     start_nodes_again(source_of(folder));
-    check_inputs_reach(setup, Connection(source_of(folder)).certain_progress(), end);
+    check_inputs_reach(setup, progress_of_source(source_of(folder)), end);
     check_extensible(folder);
   }
   catch_interrupts();

@@ -76,10 +76,13 @@ ClusterView::ClusterView(const Setup& setup)
       folder_{setup.generation, 0, kMaxTick},
       generation_(setup.generation) {}
 
-Quorum ClusterView::quorum() const {
+Quorum ClusterView::quorum() const { return quorum_without({}); }
+
+Quorum ClusterView::quorum_without(std::span<const std::string> gone) const {
   std::vector<Replica> listed;
   for (NodeId node = 0; node < replicas_.size(); ++node) {
     const NodeSpec& spec = setup_.nodes[node];
+    if (std::ranges::count(gone, spec.name) > 0) continue;
     if (!spec.retired || !replicas_[node].silent()) listed.push_back({spec.name, &replicas_[node]});
   }
   return find_quorum(listed, folder_);
@@ -95,12 +98,15 @@ std::string ClusterView::reason_to_doubt() const {
                      found.newest.node);
 }
 
-std::string ClusterView::doubt() const {
+std::string ClusterView::doubt(std::string_view stop_line) const {
   std::string text = fmt::format("cannot tell whether the run saved more than the ticks before {}: {}",
                                  surely_saved(), reason_to_doubt());
-  if (const Quorum found = quorum(); !found.doubt.empty() && !found.needed.empty())
-    text += "; " + how_to_give_up("", std::vector<std::string>(found.needed.begin(), found.needed.end()));
-  return text;
+  const Quorum found = quorum();
+  if (found.doubt.empty() || found.needed.empty()) return text;
+  const std::vector<std::string> needed(found.needed.begin(), found.needed.end());
+  // Only a stop gives up more than one disk, or ticks that are known to have been saved.
+  if (stop_line.empty() && !quorum_without(needed).doubt.empty()) stop_line = "myelin stop RUN";
+  return text + "; " + how_to_give_up(stop_line, needed);
 }
 
 // No leader is there to commit them, so this reader takes them as the next leader will.

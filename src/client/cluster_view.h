@@ -38,8 +38,9 @@ class ClusterView {
   bool certain() const { return certain_; }
   // The saved mark, without the ticks that a later generation is known to have given up.
   Tick surely_saved() const { return std::min(progress_.saved, kept_of(generation_).saved); }
-  // Says why it is not certain, and what to do.
-  std::string doubt() const;
+  // Says why it is not certain, and what to do. One who cannot do without a node gives the line that stops
+  // the run.
+  std::string doubt(std::string_view stop_line = {}) const;
   // Without a leader, the entries that count on that node though they are past its commit mark; or 0.
   std::int64_t adopted_on(NodeId node) const { return leader_ == kNoNode && node == adopter_ ? adopted_ : 0; }
   // What the nodes have said of the input log, as far as this view has heard. It does not outlive a poll.
@@ -114,6 +115,7 @@ class ClusterView {
  private:
   void check(const msg::Status& status) const;
   Founding kept_of(std::uint32_t generation) const;
+  Quorum quorum_without(std::span<const std::string> gone) const;
   std::string reason_to_doubt() const;
   void adopt_last_entries(Outbox& out);
   msg::StatusRequest request(Outbox& out, bool with_health) const;

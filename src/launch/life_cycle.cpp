@@ -83,11 +83,9 @@ void bring_up_to_date(RunFolder& folder, const msg::Roster& roster, Tick saved) 
   folder.adopt(roster);
 }
 
-[[noreturn]] void refuse(const char* command, const RunFolder& folder, const GoneNodes& gone,
-                         const Refounding& plan, const std::string& errors) {
+[[noreturn]] void refuse(const std::string& line, const Refounding& plan, const std::string& errors) {
   throw RunError(fmt::format("cannot tell whether the run saved more than the ticks before {}: {}{}\n{}",
-                             plan.end.progress.saved, plan.doubt, errors,
-                             how_to_give_up(command_line(command, folder.path(), gone), plan.needed)));
+                             plan.end.progress.saved, plan.doubt, errors, how_to_give_up(line, plan.needed)));
 }
 
 struct LoggedEnd {
@@ -217,7 +215,9 @@ class LocalDisks {
     if (plan.needed.empty()) return plan;
     if (failed.empty())
       failed = fmt::format("\n  the input log of {} cannot be read", fmt::join(plan.needed, ", "));
-    refuse(intent == Intent::kStop ? "stop" : "resume", folder_, gone_, plan, failed);
+    refuse(intent == Intent::kStop ? command_line("stop", folder_.path(), gone_)
+                                   : resume_line(folder_, gone_, goal_),
+           plan, failed);
   }
 
   // In the steps of a Refounder. False if it must begin again.
@@ -292,7 +292,22 @@ void fit_to_nodes(RunFolder& folder, const GoneNodes& gone, Tick end, bool stuck
       return bring_up_to_date(folder, plan.roster, plan.end.progress.saved);
     }
     if (interrupted() || monotonic_now() - began > (refounded.any_busy() ? kTimeToReadDisks : kTimeToBoot))
-      refuse("resume", folder, gone, plan, refounded.connection_errors(setup));
+      refuse(resume_line(folder, gone, end), plan, refounded.connection_errors(setup));
+  }
+}
+
+Progress progress_of_source(const RunFolder& source) {
+  Connection connection(source);
+  try {
+    return connection.certain_progress();
+  } catch (const RunError&) {
+    std::string doubt;
+    connection.with_client([&](Client& client) {
+      const ClusterView& view = client.cluster();
+      if (view.known() && !view.certain()) doubt = view.doubt(command_line("stop", source.path()));
+    });
+    if (doubt.empty()) throw;
+    throw RunError(doubt);
   }
 }
 
@@ -318,7 +333,8 @@ Stopped stop_run(RunFolder folder, const GoneNodes& gone) {
   }
   const Refounded refounded(folder, setup, Intent::kStop);
   const Refounding& plan = refounded.plan();
-  if (!plan.needed.empty()) refuse("stop", folder, gone, plan, refounded.connection_errors(setup));
+  if (!plan.needed.empty())
+    refuse(command_line("stop", folder.path(), gone), plan, refounded.connection_errors(setup));
   bring_up_to_date(folder, plan.roster, plan.end.progress.saved);
   return stopped_as(plan);
 }

@@ -13,6 +13,10 @@ using GoneNodes = std::vector<std::string>;
 // that end. It is `stuck` if its nodes have just failed to go on as they are.
 void fit_to_nodes(RunFolder& folder, const GoneNodes& gone, Tick end, bool stuck = false);
 
+// Of a run that is to be replayed or forked. Those have no `--without`, so in doubt the RunError names a
+// stop.
+Progress progress_of_source(const RunFolder& source);
+
 // Repairs the data folders of a local run, unless a node has one open. The caller has claimed
 // the folder. Throws RunError.
 // Gives whether it has done so, and found a copy of everything.

@@ -24,6 +24,13 @@ std::string command_line(const char* verb, const std::string& folder, const std:
   return line;
 }
 
+std::string resume_line(const RunFolder& folder, const std::vector<std::string>& gone, Tick end) {
+  std::string line = command_line("resume", folder.path(), gone);
+  if (end != folder.manifest().ordered_end())
+    line += fmt::format(" --ticks {}", end - folder.setup()->options.first_tick);
+  return line;
+}
+
 std::string OutageWatch::reason_to_give_up(const Look& look, Nanos now) {
   waiting_since_ = look.led && look.stranded.empty() ? kNever : std::min(waiting_since_, now);
   lost_since_ = !look.led && look.members_without_log >= 2 ? std::min(lost_since_, now) : kNever;
@@ -41,7 +48,7 @@ bool OutageWatch::should_found(bool stuck, Nanos now) {
   return now - kTimeToElect > stuck_since_;
 }
 
-std::string OutageWatch::advice(bool led, const std::vector<std::string>& silent, const std::string& folder,
+std::string OutageWatch::advice(bool led, const std::vector<std::string>& silent, const std::string& resume,
                                 Nanos now) {
   stalled_since_ = led || silent.empty() ? kNever : std::min(stalled_since_, now);
   advised_ = advised_ && !led;
@@ -49,7 +56,7 @@ std::string OutageWatch::advice(bool led, const std::vector<std::string>& silent
   return fmt::format(
       "nothing is saved until the input log hears from {}. The run goes on by itself then. Otherwise end "
       "this command. {}",
-      fmt::join(silent, " and "), only_if_gone(command_line("resume", folder), silent));
+      fmt::join(silent, " and "), only_if_gone(resume, silent));
 }
 
 }  // namespace myelin

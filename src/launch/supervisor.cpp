@@ -321,7 +321,7 @@ void Supervisor::check_members() {
   throw RunError(
       fmt::format("a resume takes all three members of the input log, and {} does not take part{}\n{}",
                   last_.absent.front(), last_.disk_errors,
-                  how_to_give_up(command_line("resume", folder_.path(), attempt_.gone), last_.absent)));
+                  how_to_give_up(resume_line(folder_, attempt_.gone, end_), last_.absent)));
 }
 
 void Supervisor::order(const msg::Resume& resume) {
@@ -408,7 +408,8 @@ void Supervisor::report() {
     given_up = describe_given_up(view);
   });
   if (under_way_ && (!folder_.manifest().local || last_.any_disk_failed)) {
-    if (const std::string advice = outage_.advice(!last_.held_up, last_.absent, folder_.path(), now);
+    if (const std::string advice =
+            outage_.advice(!last_.held_up, last_.absent, resume_line(folder_, attempt_.gone, end_), now);
         !advice.empty())
       line_.note(advice);
   }

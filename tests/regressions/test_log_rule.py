@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from commands import attempt, await_verified, kill, saved_if_any
+from commands import attempt, await_verified, begin, finish, kill, saved_if_any
 from lab import ON_CLUSTER, Lab, without
 from small_models import ring
 from stale_nodes import begin_on_first_three, extend, extend_and_lose, finished_at_1000, readable_record
@@ -45,11 +45,27 @@ def test_the_command_that_a_refusal_names_goes_on_without_a_machine(cli):
     lab.lose_disk(1)
     lab.start(0, 1)
     advice = advice_in(cli("resume", "run", "--ticks", 1500, status=1))
-    assert advice == ["resume", str(Path("run").resolve()), "--without", "n2"]
-    cli(*advice, "--ticks", 1500)
+    assert advice == ["resume", str(Path("run").resolve()), "--ticks", "1500", "--without", "n2"]
+    cli(*advice)
     assert cli.status("run")["saved_ticks"] == 1500
     assert readable_record(cli, "run", 1000) == before
     assert list(lab.data(0).glob("*/input-log-earlier/*-input.log"))
+
+
+def test_readers_that_cannot_do_without_a_machine_name_the_stop_that_can(cli):
+    lab = Lab(cli)
+    begin_on_first_three(lab, 60000)
+    cli.wait_for_saved("run", 200)
+    lab.cut_power()
+    lab.lose_disk(1)
+    lab.start(0, 1)
+    lines = ["digest run", "replay run --out again", "fork run --at 100 --ticks 150 --out fork"]
+    digest, replay, fork = map(finish, [begin(cli, *line.split()) for line in lines])
+    assert advice_in(digest) == ["stop", "RUN", "--without", "n2"]
+    assert advice_in(replay) == advice_in(fork)
+    cli(*advice_in(replay))
+    for line in lines:
+        cli(*line.split())
 
 
 @pytest.mark.parametrize("then", ["latest", "followed by another"])
