@@ -35,7 +35,7 @@ if [[ $1 == address ]]; then
   MYELIN_SLOWDOWN=$slowdown run_pytest --numprocesses $(((jobs + 7) / 8)) tests/system tests/faults || status=1
 else
   MYELIN_SLOWDOWN=$slowdown run_pytest --numprocesses $(((jobs + 3) / 4)) --dist worksteal tests/system || status=1
-  # This one test takes nearly as long as all the others, so it runs beside them.
+  # The tests of a whole brain take by far the longest, so they run beside the others.
   fault_tests_on_slow_clock 16 -m whole_brain >"$build/whole-brain.log" &
   fault_tests_on_slow_clock 6 -m 'not whole_brain' --numprocesses $(((jobs + 2) / 3)) --dist worksteal || status=1
   wait $! || status=1

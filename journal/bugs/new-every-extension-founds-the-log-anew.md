@@ -6,8 +6,9 @@
 - **Fix.** Only ticks past that block count.
 - **Test.** `ARetiredFounderLetsNoShortenedLogVote/7`.
 
-## A lead that is not traced
+## A lost snapshot
 
 At 01c01b7, with those needless foundings, `myelin_sim --many-runs --seed 4018` ended with a snapshot lost on every disk, after one loss at a time. The seed takes another path
 now and passes, which shows nothing about the cause. No tick was lost, and a fork recomputes a snapshot.
 By reading, the simulation may be at fault: a page of that snapshot had been damaged, and before the next host was lost it waited for `verify` only of a later run. Its own count of copies leaves snapshots out.
+[A later seed](a-snapshot-is-lost-with-its-only-copy.md) was traced to that count.

@@ -111,6 +111,21 @@ def test_a_page_that_is_lost_everywhere_stops_a_resume_but_not_a_fork(myelin, ru
     assert potentials(myelin, "fork") == whole
 
 
+def test_a_snapshot_whose_only_whole_copy_is_lost_is_named_and_recomputed(myelin, run):
+    whole = potentials(myelin, myelin.run("model.toml", "whole", END + 500))
+    first, second = holders(myelin, run)
+    for page in pages(second, "kept-pages")[:-1]:  # as on a standby that has just begun to fetch them
+        page.unlink()
+    assert "the only whole copy" in myelin("verify", run, status=1).stdout
+    shutil.rmtree(first)
+    options = ["--at", SNAPSHOT, "--out", "fork", "--ticks", END + 500, "--pace", "off"]
+    assert "recomputing" in myelin("fork", run, *options).stderr
+    assert potentials(myelin, "fork") == whole
+    myelin("resume", run, "--ticks", END + 500)
+    assert potentials(myelin, run) == whole
+    assert f"forks recompute them: {SNAPSHOT}" in myelin("verify", run).stderr
+
+
 def test_a_snapshots_page_that_decays_in_a_live_run_does_not_fail_verify_for_good(myelin):
     cluster = Cluster(myelin).start()
     options = ["--snapshot-at", SNAPSHOT, "--split", "off", "--cluster", cluster.file]

@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/disk_scan.h"
 #include "archive/messages.h"
+#include "archive/redundancy.h"
 #include "engine/engine.h"
 #include "model/load.h"
 #include "placement/placement.h"
@@ -26,6 +28,18 @@ Scenario cluster_without_runs(std::uint64_t seed) {
   setup.nodes.resize(3 + seed % 4);
   return {.setup = std::make_shared<const Setup>(std::move(setup)),
           .wires = {.delay = random.spread(20, 1000) * kMicrosecond, .jitter = 100 * kMicrosecond}};
+}
+
+// What `cluster runs` says once every node has read its disk.
+archive::Assessment assessment_of(RunId run, std::vector<HostedDisk>& disks) {
+  std::vector<archive::Disk> scanned;
+  for (auto& [host, disk] : disks) {
+    archive::Disk& node = scanned.emplace_back();
+    node.machine.name = std::to_string(scanned.size());
+    node.machine.number = host;
+    node.inventory = archive::scan_disk(disk, run, archive::find_damaged(disk, run, /*with_chunks=*/false));
+  }
+  return archive::assess(run, scanned);
 }
 
 }  // namespace
@@ -231,10 +245,15 @@ void ClusterLife::disturb_repair() {
   start_all();
 }
 
-std::string ClusterLife::shortfall(bool rebuild) {
+std::vector<HostedDisk> ClusterLife::durable_disks() {
   std::vector<HostedDisk> disks;
   for (const NodeId machine : working())
     disks.push_back({site_.host_of(machine), world_[machine].files().durable()});
+  return disks;
+}
+
+std::string ClusterLife::shortfall(bool rebuild) {
+  std::vector<HostedDisk> disks = durable_disks();
   for (const RunId run : deleted_) {
     const auto holds = [&](Disk& disk) { return disk.exists(layout::run_folder(run)); };
     const auto knows = [&](Disk& disk) { return disk.exists(layout::tombstone(run)); };
@@ -253,6 +272,24 @@ void ClusterLife::await_repair() {
   const Nanos give_up = world_.now() + kPatience;
   for (std::string problem; !(problem = shortfall(false)).empty(); world_.run_for(2 * kSecond))
     require(world_.now() < give_up, "never repaired: {}", problem);
+  note_exposed_snapshots();
+}
+
+// The next loss does not wait for a snapshot's second copy, since nothing that was saved may depend on it. It
+// may then take the only one, but the product must have counted that as the only one.
+void ClusterLife::note_exposed_snapshots() {
+  std::vector<HostedDisk> disks = durable_disks();
+  for (const SavedRun& run : runs_) {
+    const RunId id = run.setup->id;
+    if (site_.without_snapshots.contains(id)) continue;
+    const std::size_t copies = snapshot_copies(run, disks);
+    if (copies == 2) site_.with_exposed_snapshots.erase(id);
+    if (copies != 1) continue;
+    require(assessment_of(id, disks).copies < 2, "run {} passes for two good copies, but a snapshot has one",
+            layout::run_folder(id));
+    spdlog::info("** a snapshot of run {} has one copy", layout::run_folder(id));
+    site_.with_exposed_snapshots.insert(id);
+  }
 }
 
 }  // namespace myelin::sim

@@ -35,6 +35,8 @@ class ClusterLife {
   void move_machine();
   void disturb_repair();
   void await_repair();
+  void note_exposed_snapshots();
+  std::vector<HostedDisk> durable_disks();
   std::string shortfall(bool rebuild);
 
   // In go_ahead.cpp.

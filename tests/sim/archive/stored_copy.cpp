@@ -10,6 +10,7 @@
 #include "store/layout.h"
 #include "store/log_segments.h"
 #include "store/node_files.h"
+#include "store/snapshots.h"
 
 namespace myelin::sim {
 namespace {
@@ -60,6 +61,21 @@ bool has_damage(const SavedRun& run, Disk& disk) {
          !read_stored_log(std::array<Files*, 1>{&disk}, layout::input_log(id), id).problems.empty();
 }
 
+// In its file, or in the module log that the file is yet to be made from.
+bool has_snapshot(const Setup& setup, Disk& disk, ModuleId module, std::uint32_t number) {
+  auto snapshot = open_snapshot_file(disk.read_if_there(layout::snapshot(setup.id, module, number)), setup,
+                                     module, number);
+  if (!snapshot) {
+    const RecoveredLog log = recover_log(disk, setup, std::nullopt, std::array{module});
+    if (log.tails.contains(module)) snapshot = snapshot_to_keep(setup.options, log.tails.at(module), number);
+  }
+  for (std::size_t page = 0; snapshot && page < snapshot->checkpoint->pages.size(); ++page) {
+    if (read_module_file(disk, setup.id, page_of(setup.options, *snapshot->checkpoint, page)).empty())
+      return false;
+  }
+  return snapshot.has_value();
+}
+
 }  // namespace
 
 void see_item(SavedRun& run, StreamId stream, std::int64_t position, ByteView item) {
@@ -94,6 +110,21 @@ std::string shortfall(SavedRun& run, std::vector<HostedDisk>& disks, bool rebuil
     }
   }
   return "";
+}
+
+std::size_t snapshot_copies(const SavedRun& run, std::vector<HostedDisk>& disks) {
+  const std::vector<Tick>& ticks = run.setup->options.snapshots;
+  std::size_t fewest = 2;
+  for (std::uint32_t number = 0; number < ticks.size() && ticks[number] <= run.progress.saved; ++number) {
+    for (ModuleId module = 0; module < run.setup->model.part_count(); ++module) {
+      std::set<NodeId> hosts;
+      for (auto& [host, disk] : disks) {
+        if (has_snapshot(*run.setup, disk, module, number)) hosts.insert(host);
+      }
+      fewest = std::min(fewest, hosts.size());
+    }
+  }
+  return fewest;
 }
 
 }  // namespace myelin::sim

@@ -26,5 +26,7 @@ struct HostedDisk {
 // Empty if disks on two hosts can each give every item and rebuild every module, and none has a damaged file.
 // Throws Violation if a disk gives a wrong item.
 std::string shortfall(SavedRun& run, std::vector<HostedDisk>& disks, bool rebuild);
+// The fewest hosts that have a module's saved snapshot with all its pages, and at most 2.
+std::size_t snapshot_copies(const SavedRun& run, std::vector<HostedDisk>& disks);
 
 }  // namespace myelin::sim

@@ -279,8 +279,12 @@ std::string Site::verify() {
   };
   const RecordCheck check = check_record(*setup_, view(), ask);
   named_a_zone = !check.zone_risks.empty();
-  if (!check.lost_snapshots.empty() && !without_snapshots.contains(stored_.id))
+  if (!check.lost_snapshots.empty() && !without_snapshots.contains(stored_.id) &&
+      !with_exposed_snapshots.contains(stored_.id))
     return fmt::format("the snapshot at tick {} is lost", check.lost_snapshots.front());
+  if (check.lost_snapshots.empty() && check.shortages.empty() && check.problems.empty() &&
+      check.exposure.empty())
+    with_exposed_snapshots.erase(stored_.id);
   if (check.shortages.empty()) return check.problems.empty() ? check.exposure : check.problems.front();
   const Shortage& first = check.shortages.front();
   return describe(first.stream, first.from, first.to, setup_->model) + ": " + first.reason;

@@ -72,6 +72,8 @@ class Site {
   std::string verify();
   bool named_a_zone = false;          // as being at risk, in the last of those
   std::set<RunId> without_snapshots;  // every copy of theirs was damaged
+  // One had a single copy, and has not been seen with two since.
+  std::set<RunId> with_exposed_snapshots;
   // Whether every node would take a new run. They are left with it.
   bool takes_another_run();
   const ClusterView& view() const { return client_->cluster(); }
