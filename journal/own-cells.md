@@ -65,6 +65,9 @@ The cell is now also compared with Brian2 under the same method. All 315 spikes 
 A `set` of one parameter of one cell worked out the matrix exponentials of its whole population: 300 to 520 ms for 100,000 `GLIF` cells. Now only the tiles that changed are worked out,
 which took 11 to 23 ms on the same loaded machine.
 
+The matrix exponential now also skips the entries that stay zero, with the same digest. 300,000 `GLIF` cells with a drawn `C_m` started in 2.1, 2.3 and 1.6 s before, and in 0.6, 0.9 and 0.7 s after, in turns.
+The first start of each, before those, took 9.5 and 3.9 s. What is left: an expression of `t` and a drawn parameter is worked out one cell at a time, which took 20 ms a step for a million cells, against 1 ms with a shared parameter.
+
 ## Wrong turns
 
 - The decoder asked every stimulus for a receptor, also currents. Only the tests on real nodes met it.

@@ -5,7 +5,6 @@
 #include <numbers>
 
 #include "engine/numerics.h"
-#include "engine/own/propagators.h"
 
 namespace myelin::engine {
 namespace {
@@ -82,8 +81,14 @@ Scalars::Scalars(const equations::StepGraph& step, std::vector<NodeIndex> roots,
     return (step.graph.leaves_of(id) & leaves(Op::kPropagator)) != 0;
   };
   if (std::ranges::any_of(roots, is_propagated)) {
-    for (const equations::LinearSystem& system : step.systems)
+    for (const equations::LinearSystem& system : step.systems) {
       coefficients_.insert(coefficients_.end(), system.begin(), system.end());
+      std::vector<bool> filled(system.size());
+      std::transform(system.begin(), system.end(), filled.begin(), [&](NodeIndex id) {
+        return step.graph.nodes()[id].op != Op::kNumber || step.graph.nodes()[id].number != 0;
+      });
+      propagators_.emplace_back(std::move(filled), step.variables);
+    }
   }
   roots.insert(roots.end(), coefficients_.begin(), coefficients_.end());
   std::vector<NodeIndex> needed = step.graph.needed_by(roots);
@@ -132,7 +137,8 @@ double Scalars::value_of(const equations::Node& node, NeuronId cell, double time
     std::vector<double> matrix(std::size_t{step_->variables} * step_->variables);
     for (std::size_t next = scratch.propagators.size() / 2; double& entry : matrix)
       entry = values[coefficients_[next++]];
-    append_propagators(matrix, step_->variables, step_->length, scratch.propagators);
+    propagators_[scratch.propagators.size() / 2 / matrix.size()].append(matrix, step_->length,
+                                                                        scratch.propagators);
   }
   return scratch.propagators[node.index];
 }

@@ -2,6 +2,7 @@
 // only on the time, which outgrows single precision within minutes.
 #pragma once
 
+#include "engine/own/propagators.h"
 #include "engine/parameters.h"
 #include "model/equations/step.h"
 
@@ -36,6 +37,7 @@ class Scalars {
   std::vector<equations::Node> nodes_;
   std::vector<equations::NodeIndex> roots_;
   std::vector<equations::NodeIndex> coefficients_;  // of all linear systems
+  std::vector<Propagators> propagators_;            // of each
   std::vector<bool> varies_;
   std::vector<equations::NodeIndex> varying_;
 };
