@@ -63,6 +63,18 @@ def test_a_variable_that_runs_away_fails_the_run(tmp_path, cli):
         myelin.run(model, tmp_path / "run", 2000, threads=1)
 
 
+def test_a_nan_fails_only_the_runs_that_reach_it(tmp_path):
+    model = myelin.Model()
+    model.probe(model.module("m").population("p", 1, model.cell("ending", "dv/dt = sqrt(69.5 - t)")), "v")
+    run = myelin.run(model, tmp_path / "run", 70, pace=False, threads=1)
+    fork = myelin.fork(run, tmp_path / "fork", 40, 70, pace=False, threads=1)
+    with pytest.raises(myelin.RunError, match="v became NaN in tick 70"):
+        myelin.replay(run, tmp_path / "replay", 100, threads=1)
+    with pytest.raises(myelin.RunError, match="v became NaN in tick 70"):
+        myelin.resume(run, 100)
+    assert [len(segment_of(each).analogsignals[0]) for each in (run, fork)] == [70, 70]
+
+
 def test_the_manuals_example_can_be_checked_and_fires(tmp_path, cli):
     page = (Path(__file__).parents[2] / "docs" / "own-cells.md").read_text()
     file = tmp_path / "model.toml"

@@ -147,7 +147,7 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
     std::ranges::fill(setup.options.sensor_modes, SensorMode::kLockstep);
   }
   // Runs of earlier releases lack it.
-  setup.options.exact_end = !setup.model.sensors.empty() && seed % 4 != 3;
+  setup.options.exact_end = has_own_cells(seed) || (!setup.model.sensors.empty() && seed % 4 != 3);
 
   const bool mirrored = seed / 8000 % 3 == 1 && mode != Mode::kDrift && mode != Mode::kLate;
   const auto nodes = static_cast<NodeId>(random.one_of({3, 3, 4, 4, 5, 5, 6, 7}) + (mirrored ? 5 : 0));
