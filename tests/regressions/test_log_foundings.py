@@ -26,7 +26,7 @@ def found_halfway(lab, first, second, interrupted=True):
     inject(cli, lab.nodes[second], "unlink,unlinkat", fault, [outcome], trace)
     stop = cli.start("stop", "run", *without(*lab.others(first, second)))
     wait_until(lambda: "outcome" in trace.read_text(), "the second member is told")
-    kill(stop) if interrupted else stop.process.wait(PATIENCE_S)
+    kill(stop) if interrupted else stop.wait(1)
     lab.cut_power()
     assert log.parent.with_name("input-log-earlier").exists()
 

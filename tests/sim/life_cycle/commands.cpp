@@ -59,9 +59,10 @@ std::int64_t RunLife::owed_entries(const Given& given) const {
 
 RunLife::Exit RunLife::read(const Path& folder, Given& given, bool follow,
                             const Interruptions& interruptions) {
-  const auto command = [&, owed = given.saved(), entries = owed_entries(given)] {
+  const auto command = [&, owed = given.saved(), all = given.entries(), of_an_end = owed_entries(given)] {
     const RunFolder run = RunFolder::open(folder);
     StreamReader reader(run, follow);
+    const std::int64_t entries = follow || reader.progress().over() ? of_an_end : all;
     for (ModuleId module = 0; module < run.setup()->model.part_count(); ++module)
       read_stream(reader, {module, 0, follow ? kNoEnd : reader.progress().saved}, given, owed);
     read_stream(reader, {kLogStream, 0, follow ? kNoEnd : reader.progress().entries}, given, entries);
@@ -97,7 +98,7 @@ RunLife::Exit RunLife::stop(const Path& folder, const Interruptions& interruptio
 // From then on another machine's data may be lost.
 RunLife::Exit RunLife::verify(const Path& folder, const Interruptions& interruptions) {
   const Tick owed = given_.saved();
-  const std::int64_t entries = owed_entries(given_);
+  const std::int64_t entries = given_.entries();
   const Exit exit = report("verify", folder, terminal_.run({"verify", folder}, interruptions));
   if (!exit.done()) return exit;
   const Tick verified = std::stoll(terminal_.printed.substr(std::string_view("ok: ").size()));
