@@ -28,7 +28,7 @@ A model that wrote none of them read the changes from 2de44c3 to 5f4f6ab, and so
 
 ## For the rule of [all three members](all-three-members.md)
 
-The model that changed these wrote this list. No other has checked it yet.
+The model that changed these wrote this list. The verdicts follow it.
 
 | tests | change |
 |---|---|
@@ -42,3 +42,34 @@ The model that changed these wrote this list. No other has checked it yet.
 | `quorum_test`, `refounding_test`, `run_folder_test`, the clients' `harness.h` | Cases of deleted exemptions are replaced by cases of the new rule |
 | The judge of `myelin_sim --commands` | **Looser in one place.** While one machine's data is lost and another is off or starting, a reader may lack trailing entries with no tick or input. Its old disks are no longer marked as copies, and folders and files are set back too |
 | `spec/check.sh` | Two foundings are now searched with a loss, and old disks are not recognised. The four searches of vouching and `RETIRED_NOT_COUNTED` are gone. So are `COPY_ELECTS_FIRST_LEADER` and `LONE_SEED_BESIDE_SILENCE`, which no longer fail within the bounds; the product keeps both guards. Four planted faults are new |
+
+## Verdicts on the changes since 7f0c310
+
+A model that wrote none of them read every changed line of the fault, regression, system and simulation tests, of the control and consensus units, and of `spec/`.
+
+| test | as strict? |
+|---|---|
+| `test_outages` and `rig`; `test_` `cluster`, `whole_or_nothing`, `ends_of_other_generations`, `given_up_histories`, `hung_local_disk`, `large_transfers`, `lost_setups`, `mending`, `restarts_during_a_stop`, `unreadable_outcomes`; `log_histories` | Yes, with `--without` as the rule orders. `test_outages` gives it for no outsider |
+| `test_` `one_bad_disk`, `founding_beside_absent_nodes`, `log_returns`, `log_seats`, `life_cycle` | Stricter: they require the refusal too, with status 1 |
+| `test_log_going_on`, `test_log_readers` | Stricter: three tests passed on a refusal, and must now go on |
+| `test_log_rule`, `test_dead_foundings`, `stale_nodes`, `LifeCycle.ARetiredFounderLetsNoShortenedLogVote` | Yes. Their member now dies after the reopening, but always long after. That left out the moment in which [a reader went wrong](bugs/a-synced-reopening-did-not-show.md), which now has a test |
+| `test_the_command_that_a_refusal_names_goes_on_without_a_machine` | It added `--ticks` to the advice itself. It now types the advice as it is |
+| `test_log_foundings` | No: `found_halfway` took any status of its `stop`. It requires 1 now |
+| `test_log_outages`, `test_idle_holders` | Yes. The test that moved keeps its assertions |
+| `test_a_sample_that_comes_after_the_end_is_refused` | It asserts the opposite of an expected failure, so it holds more than before, and the promise less. The sender is not told `late`, so no receipt lacks its marker. [The reason](markers-for-very-late-input.md) |
+| The rest of `test_receipts`; `test_` `fingerprints`, `stops_in_lock_step`, `what_stop_ends`, `pynn_repeats`; `ledger_test` | Stricter: more cases, whole fingerprints, and expected failures that must pass |
+| `test_formats`, `test_view`, `test_statistics`, `test_nest`, `nest_reference` | Yes: the same bounds, and the same comparisons at a step of 1 ms |
+| The entries that `--commands` owes a reader | No. Reading an ended run from two members forces some exemption, but it also covered halted runs and `verify`. Both are owed every entry again |
+| The lost snapshots of `--many-runs` | Looser, and rightly: [it demanded a snapshot](bugs/a-snapshot-is-lost-with-its-only-copy.md) after a loss that the limits do not allow yet. It counts the copies itself, and the product must have reported the single one |
+| The rest of `tests/sim/` | Stricter: logs are cut, old disks have no mark, and `stop` has no excuse. Its time limits are the same |
+| `quorum_test` | Yes, but for one case: the repair's copy now stands in for a retired member without any mark. That is wrong only after two losses, as below |
+| `recovery_test`, `refounding_test`, `random_faults_test`, `log_file_test` | Yes. What is gone tested vouching and file times. No random test of the consensus alone retires a member; the simulation does |
+| `testimony_test`, now `describe_replica_test`; the other control units | Yes: only names |
+| `spec/` | Wider where it holds: unmarked old disks, and a loss beside two foundings. Weaker in three planted faults, which are not restored. Directed tests hold two of the guards: `Founding.IsNotCompletedByACopyOfItsOnlySeed` and `AMemberThatIsGivenUpIsTheOneLostDiskUnlessItNeverVoted`. The guard of `LONE_SEED_BESIDE_SILENCE` is not kept as it was: a first seed takes all old and new members, but no silent outsider |
+| The outside scripts with `--without`: `one_full_disk_blocks_the_cluster`, `repair_turns_a_stale_end_into_the_whole_run`, `resume_refounds_on_a_stale_end`, `emptied_member_passes_for_new`, `former_member_vouches_for_a_stale_end`, `machine_listed_again_outvotes_a_resume`, `old_outcome_vouches_for_a_damaged_log`, `older_folder_believes_stale_nodes`, `retired_machine_lets_stale_nodes_vouch`, `stop_sets_a_folder_back_and_spoils_gather`, `halted_camera_run_cannot_be_stopped` | Yes: only the option |
+| `repaired_member_cannot_resume` | Stricter: no refusal passes |
+| `unreadable_input_log_blocks_resume` | No: its control had the option too. It has none again |
+| `ends_matrix` | Yes, its judge is unchanged. Of 100 fresh situations 2 fail: one member given up, a second retired, the third away, and an old folder. A reader then gets the earlier end with status 0. By the rule those are two losses |
+
+`tests/faults/promises.md` only gained a row. `docs/promises.md` is weaker in three places, apart from `--without`: no marker after the end, events after the end beside an old disk and an absent member,
+and a log that has lost just its last records, which file times sometimes showed.
