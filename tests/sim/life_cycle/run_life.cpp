@@ -1,11 +1,13 @@
 #include "sim/life_cycle/run_life.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <fstream>
 
 #include "client/key_file.h"
+#include "control/generation_files.h"
 #include "sim/cluster/violation.h"
 #include "sim/cluster/zones.h"
 
@@ -57,6 +59,21 @@ RunLife::~RunLife() {
 void RunLife::note(const std::string& event, const std::string& detail) {
   ++tally_.counts[event];
   spdlog::info("** {} ms: {} {}", world_.now() / kMillisecond, event, detail);
+  if (spdlog::should_log(spdlog::level::debug)) print_changed_logs();
+}
+
+void RunLife::print_changed_logs() {
+  for (const NodeId machine : site_.listed()) {
+    Disk disk = world_[machine].files().durable();
+    const ReplicaState log = read_replica(disk, run_);
+    const std::string line = fmt::format(
+        "kind {}, generation {:x} of {:x}, position {}, epoch from {}, commit {}, known {}, readable {}, "
+        "members {}",
+        static_cast<int>(log.log), log.generation, log.founded, log.position, log.epoch_start, log.commit,
+        log.entries, log.readable, log.members);
+    if (std::exchange(printed_logs_[machine], line) != line)
+      spdlog::debug("the log of {}: {}", Site::name_of(machine), line);
+  }
 }
 
 void RunLife::live() {

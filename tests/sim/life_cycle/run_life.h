@@ -33,6 +33,7 @@ class RunLife {
   void finish();
   void insist(const char* what, const std::function<Exit()>& command);
   void note(const std::string& event, const std::string& detail = {});
+  void print_changed_logs();
   Path new_path(const char* kind) { return home_ / (kind + std::to_string(++paths_)); }
   Path any_folder() { return random().chance(0.7) ? folders_.front() : random().pick(folders_); }
   void tend_follower();
@@ -96,6 +97,7 @@ class RunLife {
   bool written_off_ = false;  // by the operator, who says so with --without
   std::vector<NodeId> retired_;
   std::map<NodeId, Disk> backups_;
+  std::map<NodeId, std::string> printed_logs_;
   Nanos booting_until_ = 0;  // the last machine that was turned on
   bool calm_ = false;        // nothing more is switched off
 };
