@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/cluster/nemesis.h"
+#include "store/layout.h"
 
 namespace myelin::sim {
 
@@ -12,20 +13,55 @@ void Nemesis::take_snapshot() {
   }
 }
 
+void Nemesis::set_back(NodeId node) {
+  Disk& disk = world_[node].files();
+  Disk old = snapshots_.at(node);
+  old.full = old.syncs_fail = false;
+  old.interrupt_after(-1);
+  old.lose_power();
+  const auto files = old.sizes();
+  const RunId run = cluster_.setup().id;
+  std::vector<std::string> parts;
+  if (files.empty() || random_.chance(0.5)) {
+    cluster_.note("old disk", node);
+    disk = old;
+  } else if (random_.chance(0.5)) {
+    cluster_.note("old folder", node);
+    parts.push_back(random_.one_of(
+        {layout::run_folder(run), layout::input_log(run), layout::module_log(run), layout::record(run)}));
+  } else {
+    cluster_.note("old files", node);
+    for (auto left = random_.spread(1, 8); left > 0; --left) parts.push_back(random_.pick(files).first);
+  }
+  for (const std::string& part : parts) {
+    spdlog::info("** {} is set back", part);
+    disk.set_back(part, old);
+  }
+}
+
+// The run's folder was only moved aside. It returns over whatever the node has fetched since.
+void Nemesis::move_back_later(NodeId node) {
+  undo_after(a_while() + a_while(), [this, node, aside = world_[node].files()] {
+    if (cluster_.gone(node)) return;
+    cluster_.note("folder moved back", node);
+    const bool was_running = world_[node].running();
+    world_[node].lose_power();
+    world_[node].files().set_back(layout::run_folder(cluster_.setup().id), aside);
+    if (was_running) cluster_.start(node);
+  });
+}
+
 void Nemesis::spoil_disk(NodeId node) {
   Disk& disk = world_[node].files();
   const auto files = disk.sizes();
-  const std::size_t kind = random_.below(3);
+  const std::size_t kind = random_.below(4);
   if (kind == 0 || files.empty()) {
     cluster_.note("empty disk", node);
+    if (random_.chance(0.3)) move_back_later(node);
     disk = Disk(world_);
     cluster_.emptied = node;
-  } else if (kind == 1) {
-    cluster_.note("old disk", node);
-    disk = snapshots_.at(node);
-    disk.full = disk.syncs_fail = false;
-    disk.interrupt_after(-1);
-    disk.lose_power();
+  } else if (kind < 3) {
+    set_back(node);
   } else {
     cluster_.note("damaged disk", node);
     for (auto left = random_.spread(1, 8); left > 0; --left) {

@@ -46,6 +46,8 @@ class Nemesis {
   void take_snapshot();
   void lose_data();
   void spoil_disk(NodeId node);
+  void set_back(NodeId node);
+  void move_back_later(NodeId node);
   void ambush_log();
   void lose_member_during_change();
 

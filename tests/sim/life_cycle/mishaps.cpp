@@ -146,19 +146,12 @@ void RunLife::set_back(NodeId machine) {
   const auto old_files = old.sizes();
   const bool folder = random().chance(0.6);
   const std::string part =
-      folder
-          ? random().one_of({layout::run_folder(run_), layout::input_log(run_), layout::module_log(run_)}) +
-                "/"
-          : random().pick(old_files).first;
+      folder ? random().one_of({layout::run_folder(run_), layout::input_log(run_), layout::module_log(run_)})
+             : random().pick(old_files).first;
   note(folder ? "loss: an old folder" : "loss: an old file", name + " " + part);
   world_[machine].lose_power();
   Disk disk = world_[machine].files();
-  for (const auto& [path, size] : disk.sizes()) {
-    if (path.starts_with(part)) disk.remove(path);
-  }
-  for (const auto& [path, size] : old_files) {
-    if (path.starts_with(part)) disk.replace(path, old.read(path));
-  }
+  disk.set_back(part, old);
   renew(machine, disk.durable());
 }
 

@@ -161,6 +161,15 @@ Disk Disk::durable() const {
   return sure;
 }
 
+void Disk::set_back(const std::string& part, const Disk& old) {
+  const auto in_part = [&](const auto& file) {
+    return file.first == part || file.first.starts_with(part + '/');
+  };
+  std::erase_if(files_, in_part);
+  std::erase_if(removed_, in_part);
+  std::ranges::copy_if(old.files_, std::inserter(files_, files_.end()), in_part);
+}
+
 void Disk::damage(const std::string& path, Damage damage) {
   Random& random = timeline_->random();
   File& file = files_.at(path);

@@ -41,6 +41,8 @@ class Disk final : public Files {
   void lose_power();
   // Only what is sure to survive that.
   Disk durable() const;
+  // Makes a file or a whole folder what it is on `old`, which may lack it.
+  void set_back(const std::string& part, const Disk& old);
 
   enum class Damage : std::uint8_t { kFlipBit, kTruncate, kRemove };
   void damage(const std::string& path, Damage damage);
