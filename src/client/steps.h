@@ -95,6 +95,8 @@ class Steps {
     void add(Tick tick);
   };
 
+  // The input log seals interventions along with the sensors, if there are any.
+  static bool is_awaited(const Setup& setup, std::uint32_t sensor);
   bool view_is_current(std::optional<Nanos>& asked, Nanos now);
   Tick first_open_tick_but(const std::vector<bool>& elsewhere) const;
   Tick find_place() const;
