@@ -14,17 +14,6 @@ Quorum quorum_of(const std::vector<Disk>& disks, const std::vector<std::string>&
   return find_quorum(nodes, {});
 }
 
-std::vector<std::string> retired_members(const std::vector<Disk>& disks,
-                                         const std::vector<std::string>& silent) {
-  const auto name_of = [](const Disk& disk) { return disk.machine.name; };
-  std::vector<std::string> retired;
-  std::ranges::copy_if(
-      quorum_of(disks, silent).members, std::back_inserter(retired), [&](const std::string& name) {
-        return std::ranges::count(disks, name, name_of) + std::ranges::count(silent, name) == 0;
-      });
-  return retired;
-}
-
 std::map<std::string, Admission> admissions(const std::vector<Disk>& disks,
                                             const std::vector<std::string>& silent) {
   const Quorum quorum = quorum_of(disks, silent);

@@ -1,4 +1,4 @@
-// Lets the logs of a run at rest count again that were copied, or were in doubt. No leader is there to.
+// Lets the logs of a run at rest count again that were copied or damaged. No leader is there to.
 #pragma once
 
 #include "archive/redundancy.h"
@@ -7,8 +7,6 @@
 namespace myelin::archive {
 
 Quorum quorum_of(const std::vector<Disk>& disks, const std::vector<std::string>& silent);
-std::vector<std::string> retired_members(const std::vector<Disk>& disks,
-                                         const std::vector<std::string>& silent);
 // By node. Empty unless the rule holds.
 std::map<std::string, Admission> admissions(const std::vector<Disk>& disks,
                                             const std::vector<std::string>& silent);

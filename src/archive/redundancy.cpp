@@ -309,6 +309,13 @@ void spare_other_generations(const std::vector<Disk>& disks, const std::vector<s
   }
 }
 
+bool any_member_retired(const std::vector<Disk>& disks, const std::vector<std::string>& silent) {
+  const auto name_of = [](const Disk& disk) { return disk.machine.name; };
+  return std::ranges::any_of(quorum_of(disks, silent).members, [&](const std::string& name) {
+    return std::ranges::count(disks, name, name_of) + std::ranges::count(silent, name) == 0;
+  });
+}
+
 }  // namespace
 
 std::string Assessment::verdict() const {
@@ -335,7 +342,7 @@ const Inventory* newest_of(const std::vector<Disk>& disks) {
 Assessment assess(RunId run, const std::vector<Disk>& disks, const std::vector<std::string>& silent) {
   const Inventory* newest = newest_of(disks);
   if (newest == nullptr) return {.shortfall = "the setup"};
-  Assessment assessment = Assessor(run, disks, *newest, !retired_members(disks, silent).empty()).result;
+  Assessment assessment = Assessor(run, disks, *newest, any_member_retired(disks, silent)).result;
   spare_other_generations(disks, silent, *newest, assessment);
   for (auto& [name, admission] : admissions(disks, silent))
     assessment.orders[name].admission = std::move(admission);
