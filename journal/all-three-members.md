@@ -24,8 +24,19 @@ the case analysis for a first seed beside a silent node, and going on past a mem
 
 - Notes that are logged after the end are on two members. With one of them old and the other away, a reader lacks them. It has every tick and input.
 - An entry on one of three undamaged logs was either never committed, or lost by a disk that was set back by its last syncs only. Readers leave it out, and `resume` and `stop` adopt it. Giving it would make the record shorter when that one disk is lost.
-- With a member away, a reader is given a last note that only one answering disk has. If that disk is then lost before anything copies it, another note may take its place.
+- With a member away, a last note that only one answering disk has, past its commit mark, may or may not be committed. Readers [leave it out](bugs/a-note-past-the-end-changes.md) until the member is back.
 - A member that was given up, with an old disk beside it, is two losses. The guess sometimes caught that.
+
+## What looks needless and stays
+
+The rule left about as much code as it found. A search for fields, messages and functions without a reader found only the first of these.
+
+| | why it stays |
+|---|---|
+| Four unused fields in the log's records | Stored runs have them, fields go by position, and the decoder refuses unknown ones |
+| A founding's passing over a hung disk | A node that is no member must not hold up a resume |
+| The horizon check | It is for two lost logs, of which the rule says nothing |
+| The repair's third copy of the log beside a retired member | It lets an ended run be read with another node away |
 
 ## Wrong guesses
 

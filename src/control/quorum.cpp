@@ -23,7 +23,9 @@ struct Generation {
 
   void add(const Replica& node) {
     const ReplicaState& log = *node.state;
-    if (newest.state == nullptr || log.position > newest.state->position) newest = node;
+    // A later seed has the same entries as the first, and knows that they are committed.
+    const auto rank = [](const ReplicaState& one) { return std::pair(one.position, !one.is_first_seed()); };
+    if (newest.state == nullptr || rank(log) > rank(*newest.state)) newest = node;
     if (latest_epoch == nullptr || log.epoch > latest_epoch->epoch) latest_epoch = &log;
     seeded += log.lost_log() ? 0 : 1;
   }
@@ -164,9 +166,23 @@ class QuorumCheck {
            (result_.saved >= folder_.ordered_end || std::ranges::count_if(nodes_, knows_the_run) >= 2);
   }
 
+  // Readers may then have had the founding's entries. They stay, since no older log can vote any more.
+  bool may_have_lost_second_seed() const {
+    const auto unmarked = [&](const Replica& node) {
+      return node.state->has_log() && node.state->founded < result_.generation;
+    };
+    const auto lost = [&](const std::string& name) {
+      const ReplicaState* log = find(name);
+      return log != nullptr && log->lost_log() && std::ranges::count(newest().predecessors, name) > 0;
+    };
+    return newest().is_first_seed() && result_.absent.empty() && std::ranges::none_of(nodes_, unmarked) &&
+           std::ranges::any_of(result_.members, lost);
+  }
+
   // Members store a commit mark after they have acted on it.
   std::int64_t readable() const {
     if (!logs_) return result_.entries;
+    if (may_have_lost_second_seed()) return std::max(result_.entries, newest().end());
     std::int64_t on_two_disks = -1;
     for (const auto& [name, log] : nodes_) {
       if (log != &newest() && log->has_log() && log->ballot() == newest().ballot())
@@ -175,7 +191,11 @@ class QuorumCheck {
     // An entry that only one of three members has was not committed, unless another has lost it.
     const bool none_lost = std::cmp_equal(result_.intact, kMembers) &&
                            count_members(&ReplicaState::spoiled) == 0 && on_two_disks >= result_.entries;
-    return std::max(result_.entries, std::min(newest().readable, none_lost ? on_two_disks : INT64_MAX));
+    // Only notes follow a run's end. A member that is away may return, and replace one that a single disk
+    // has.
+    const bool may_be_replaced = over_ && newest().over_at_end && !result_.absent.empty();
+    const std::int64_t limit = none_lost || may_be_replaced ? on_two_disks : INT64_MAX;
+    return std::max(result_.entries, std::min(newest().readable, limit));
   }
 
   std::string doubt() const {

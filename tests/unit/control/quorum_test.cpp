@@ -124,6 +124,31 @@ TEST_F(QuorumTest, ReadersGetEveryEntryThatMayHaveBeenCommitted) {
   EXPECT_EQ(weighed({{"a", ahead}, {"b", second}, {"c", log_of(7)}}).readable, 53);
 }
 
+TEST_F(QuorumTest, ReadersGetNoNoteThatAnAbsentMemberCouldReplace) {
+  ReplicaState noted = ended(50);
+  noted.position = {0, 2, 0, 0, 52};
+  noted.readable = 52;
+  const Quorum alone = weighed({{"a", noted}, {"b", ended(50)}, {"c", kSilent}});
+  EXPECT_EQ(alone.doubt, "");
+  EXPECT_EQ(alone.readable, 50);
+  EXPECT_EQ(weighed({{"a", noted}, {"b", noted}, {"c", kSilent}}).readable, 52);
+  noted.commit = noted.entries = 51;
+  EXPECT_EQ(weighed({{"a", noted}, {"b", ended(50)}, {"c", kSilent}}).readable, 51);
+}
+
+TEST_F(QuorumTest, WhatASecondSeedHasCommittedStaysReadable) {
+  const ReplicaState second = seeded(51, {"a", "b", "c"});
+  ReplicaState first = second;
+  first.commit = first.entries = first.readable = 50;
+  ReplicaState marked = log_of(50);
+  marked.founded = 1;
+  // The next founding takes its commit mark from the newest log.
+  EXPECT_EQ(weighed({{"a", first}, {"b", second}, {"c", marked}}).newest.node, "b");
+  EXPECT_EQ(weighed({{"a", first}, {"b", kEmpty}, {"c", marked}}).readable, 51);
+  EXPECT_EQ(weighed({{"a", first}, {"b", marked}, {"c", marked}}).readable, 50);
+  EXPECT_EQ(weighed({{"a", first}, {"b", kEmpty}, {"c", log_of(50)}}).readable, 50);
+}
+
 TEST_F(QuorumTest, OnlyAnEndOutlivesTwoMembersAndOnlyOnceEveryoneHasAnswered) {
   EXPECT_TRUE(holds({{"a", kEmpty}, {"b", kEmpty}, {"c", ended(50)}, {"d", ended(50)}}));
   EXPECT_FALSE(holds({{"a", kEmpty}, {"b", kEmpty}, {"c", log_of(50)}, {"d", log_of(50)}}));
