@@ -316,6 +316,9 @@ void Supervisor::check_members() {
   absent_since_ = last_.absent.size() == 1 ? std::min(absent_since_, now) : kNever;
   if (absent_since_ == kNever) return;
   hopeful_ = now;
+  // The run was still live when this command looked, so nothing was founded.
+  if (now - absent_since_ > kSecond && std::ranges::count(attempt_.gone, last_.absent.front()) > 0)
+    throw NeedsFounding("the input log is founded anew without " + last_.absent.front(), attempt_);
   const bool starting = folder_.manifest().local && !last_.any_disk_failed;
   if (now - absent_since_ < (starting ? kTimeToStartLocally / 2 : kTimeToReach)) return;
   throw RunError(

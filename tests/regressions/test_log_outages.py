@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from bad_disks import inject
-from commands import ENDLESS, attempt, await_verified, saved_if_any, within
+from commands import ENDLESS, attempt, await_verified, kill, saved_if_any, status_if_any, within
 from harness import PATIENCE_S
 from lab import ON_CLUSTER, Lab, without
 from small_models import pacemaker, ring
@@ -48,6 +48,18 @@ def test_a_command_resumes_by_itself_beside_a_disk_from_before_the_last_founding
     lab.start()
     with promise():
         assert within(40, lambda: saved_if_any(cli, "run") > saved + 2000), cli.status("run")
+
+
+def test_the_operators_word_holds_for_a_resume_that_finds_the_run_still_live(cli):
+    lab = Lab(cli)
+    kill(begin_on_first_three(lab, ENDLESS))
+    assert within(PATIENCE_S, lambda: lab.has_three_voters("run"))
+    lab.kill(2)
+    cli.wait_for_saved("run", saved_if_any(cli, "run") + 1000)
+    cli.start("resume", "run", "--ticks", ENDLESS + 1, *without(2))
+    with promise():
+        assert within(40, lambda: status_if_any(cli, "run").get("end") == ENDLESS + 1)
+    cli.wait_for_saved("run", saved_if_any(cli, "run") + 200)
 
 
 def test_a_run_starts_though_two_founders_die_before_they_have_a_log(cli):
