@@ -1,5 +1,7 @@
 #include "sim/cluster/audit.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/codec.h"
 #include "consensus/log_file.h"
 #include "node/rebuild.h"
@@ -10,6 +12,7 @@
 #include "store/chunks.h"
 #include "store/layout.h"
 #include "store/log_segments.h"
+#include "store/module_files.h"
 
 namespace myelin::sim {
 namespace {
@@ -66,6 +69,16 @@ void Audit::check_saved(bool rebuild) {
   }
 }
 
+void Audit::check_committed(Tick to) const {
+  Machines logs;
+  for (std::size_t disk = 0; disk < disks_.size(); ++disk) {
+    if (stored_->replica(disk).saved_at_end >= to) logs.set(machine_of(disk));
+  }
+  spdlog::info("** a reader finds {} ticks saved in {} logs", to, logs.count());
+  require(logs.count() >= copies_, "a reader has tick {}, whose save is synced on {} machines", to - 1,
+          logs.count());
+}
+
 // A reader gets the entries that any of the disks has.
 void Audit::keep_own_entries(std::size_t disk, std::int64_t from, std::vector<Bytes>& entries) {
   const RunId run = cluster_.setup().id;
@@ -119,6 +132,30 @@ void Audit::check_archive() {
   check_stream(kLogStream, 0, progress().entries);
 }
 
+// The newest saved one of each module with pages that the node holds.
+std::vector<CheckpointPtr> Audit::paged_checkpoints(NodeId node) const {
+  const Setup& setup = cluster_.setup();
+  std::vector<CheckpointPtr> checkpoints;
+  for (const auto& [module, tail] : recover_log(cluster_.world()[node].files(), setup).tails) {
+    const CheckpointPtr newest = tail.checkpoint_by(latest_base(setup.options.first_tick, progress().saved));
+    if (newest && !newest->pages.empty() && stored_->placement().find(module, node) != nullptr)
+      checkpoints.push_back(newest);
+  }
+  return checkpoints;
+}
+
+bool Audit::awaits_pages() const {
+  if (progress().saved - cluster_.setup().options.first_tick <= kLongestKept) return false;
+  for (NodeId node = 0; node < cluster_.nodes(); ++node) {
+    for (const CheckpointPtr& checkpoint : paged_checkpoints(node)) {
+      if (has_pages(cluster_.world()[node].files(), cluster_.setup(), *checkpoint)) continue;
+      spdlog::info("** n{} lacks pages of m{} at tick {}", node, checkpoint->module, checkpoint->tick);
+      return true;
+    }
+  }
+  return false;
+}
+
 // A file takes what is written while the saved mark crosses one chunk. A module that waits for no other may
 // be far past that mark then, whatever the clock says, and its ticks keep the file for so much longer.
 void Audit::check_pruned(NodeId node, const std::string& path) const {
@@ -140,7 +177,11 @@ void Audit::check_pruned(NodeId node, const std::string& path) const {
     const Tick trailed = cluster_.mark_reaching(chunk_end).computed - chunk_end;
     ahead = std::min(ahead, std::max(stepped, trailed < kChunkTicks ? 0 : trailed));
   }
-  require(progress().saved - began <= kLongestKept + std::min(ahead, kMostAhead),
+  // The limit allows for a checkpoint in every chunk. Those in pages may be further apart.
+  Tick older = 0;
+  for (const CheckpointPtr& checkpoint : paged_checkpoints(node))
+    older = std::max(older, progress().saved - checkpoint->tick - kChunkTicks);
+  require(progress().saved - began <= kLongestKept + older + std::min(ahead, kMostAhead),
           "n{} keeps a module log that it began {} ticks ago, and that was up to {} ticks ahead", node,
           progress().saved - began, ahead);
 }

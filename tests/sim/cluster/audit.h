@@ -17,12 +17,17 @@ class Audit {
 
   // The disks show the saved mark, and two of them hold each module's state at it.
   void check_saved(bool rebuild);
+  // Two of their input logs save the ticks before `to`, with or without a commit mark.
+  void check_committed(Tick to) const;
   // Two of them hold every saved block and every entry of the log.
   void check_archive();
   // The same for the blocks before a tick only.
   void check_record(Tick saved);
   // What is no longer needed has been removed.
   void check_pruned() const;
+  // That cannot be judged yet: a holder in a long run lacks pages of its newest saved checkpoint, and so
+  // needs its log from an older one.
+  bool awaits_pages() const;
 
   const Progress& progress() const { return stored_->progress(); }
 
@@ -33,6 +38,7 @@ class Audit {
   bool holds_state(std::size_t disk, ModuleId module, bool rebuild);
   void keep_own_entries(std::size_t disk, std::int64_t from, std::vector<Bytes>& entries);
   void check_stream(StreamId stream, std::int64_t from, std::int64_t to);
+  std::vector<CheckpointPtr> paged_checkpoints(NodeId node) const;
   void check_pruned(NodeId node, const std::string& path) const;
 
   Cluster& cluster_;

@@ -192,13 +192,19 @@ void Trial::finish() {
   require(cluster_.progress().saved == operator_.wanted, "the run saved {} ticks, not {}",
           cluster_.progress().saved, operator_.wanted);
 
-  Audit audit(cluster_);
-  audit.check_saved(true);
-  audit.check_pruned();
+  Audit(cluster_).check_saved(true);
   History& history = cluster_.history();
+  require(history.saved() <= operator_.wanted, "the run ends before {} ticks that were saved",
+          history.saved());
   history.check_against_oracle();
   history.check_sensors();
   history.check_totals(cluster_.progress().totals);
+
+  for (Nanos waited = 0; waited < kLongestRepair && Audit(cluster_).awaits_pages(); waited += kSecond) {
+    cluster_.world().run_for(kSecond);
+    cluster_.await("every node to settle", kLongestRepair, [&] { return cluster_.all_settled(); });
+  }
+  Audit(cluster_).check_pruned();
 }
 
 }  // namespace myelin::sim

@@ -1,5 +1,6 @@
 #include "sim/cluster/users.h"
 
+#include "sim/cluster/audit.h"
 #include "sim/cluster/violation.h"
 
 namespace myelin::sim {
@@ -58,6 +59,12 @@ void Reader::forget() {
 }
 
 Nanos Reader::act(Client& client, Nanos now) {
+  // Without a leader, a reader may find a commit of which no node has learnt. The run is then bound by it.
+  if (const ClusterView& view = client.cluster();
+      view.leader() == kNoNode && view.progress().saved > cluster_.history().saved()) {
+    Audit(cluster_).check_committed(view.progress().saved);
+    cluster_.history().see_saved(view.progress().saved);
+  }
   for (Cursor& cursor : cursors_) {
     if (!cursor.stream && now >= cursor.reopen)
       cursor.stream = client.read({.stream = cursor.id, .from = cursor.next, .only = only_});
