@@ -103,6 +103,7 @@ void Coordinator::applied(const Entry& entry) {
   if (is_any_of<entry::Prepare>(entry)) {
     usage_at_ = 0;
     loss_since_ = kNever;
+    steps_.note_new_clock();
   }
   if (is_any_of<entry::Note>(entry) && notes_under_way_ > 0) --notes_under_way_;
   if (is_any_of<std::monostate, entry::Seal, entry::Publish, entry::Note>(entry)) {
@@ -222,7 +223,9 @@ Entry Coordinator::next_phase() {
       (progress.over() ? resume->even_if_over : halted()) && may_resume())
     return prepare(resume->end);
   if (progress.clock == 0) return prepare(progress.end);
-  if (stopping() && !awaits_deadlines() && !steps_.awaited()) {
+  // A leader that has just restarted may yet learn the clock, and then save the steps.
+  const bool may_be_live = context_.run->options.lockstep && !context_.has_clock() && !halted();
+  if (stopping() && !awaits_deadlines() && !steps_.awaited() && !may_be_live) {
     if (std::string shortfall = steps_.shortfall(); !shortfall.empty()) return entry::Fail{shortfall};
     return entry::Stop{};
   }

@@ -30,9 +30,14 @@ bool ReturnedSteps::lacks(Tick to) const {
   return kept_.clock == progress_.clock && progress_.saved < std::min({to, sealed_, progress_.end});
 }
 
+bool ReturnedSteps::lacks_earlier_steps() const {
+  return context_.run->options.lockstep && context_.has_clock() && progress_.saved < supplied_before_;
+}
+
 bool ReturnedSteps::awaited() const {
-  if (!context_.run->options.lockstep || !context_.running()) return false;
   const Nanos stalled = context_.now - moved_at_;
+  if (lacks_earlier_steps()) return stalled < kWaitForReturnedSteps;
+  if (!context_.run->options.lockstep || !context_.running()) return false;
   if (lacks(kept_.returned)) return stalled < kWaitForReturnedSteps;
   if (lacks(kept_.to)) return stalled < kWaitForSuppliedTicks;
   return !progress_.sealed.empty() && progress_.saved < std::min(sealed_, progress_.end) &&
@@ -40,9 +45,10 @@ bool ReturnedSteps::awaited() const {
 }
 
 std::string ReturnedSteps::shortfall() const {
-  if (!lacks(kept_.returned)) return {};
-  return fmt::format("{}, up to tick {}; `myelin resume` computes them again", msg::kStepsNotSaved,
-                     kept_.returned);
+  const Tick returned =
+      std::max(lacks(kept_.returned) ? kept_.returned : 0, lacks_earlier_steps() ? supplied_before_ : 0);
+  if (returned == 0) return {};
+  return fmt::format("{}, up to tick {}; `myelin resume` computes them again", msg::kStepsNotSaved, returned);
 }
 
 }  // namespace myelin

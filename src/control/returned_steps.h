@@ -15,18 +15,22 @@ class ReturnedSteps {
   void receive(const msg::KeepSteps& request, bool stopping);
   // `sealed` is how far all sensors are sealed, once what is under way is committed.
   void poll(Tick sealed);
+  // A crash takes the robot's word with it, so any step that was supplied before a resume may have returned.
+  void note_new_clock() { supplied_before_ = progress_.sealed.empty() ? 0 : progress_.stepped(); }
   void begin_stop() { stop_began_ = moved_at_ = context_.now; }
 
   bool awaited() const;
-  // Why the run fails if it ends now. Empty if it has every step that is known to have returned.
+  // Why the run fails if it ends now. Empty if it has every step that may have returned.
   std::string shortfall() const;
 
  private:
   bool lacks(Tick to) const;
+  bool lacks_earlier_steps() const;
 
   const RunContext& context_;
   const Progress& progress_;
   msg::KeepSteps kept_;
+  Tick supplied_before_ = 0;  // the present clock began
   Tick sealed_ = 0;
   Tick saved_ = 0;
   Nanos moved_at_ = 0;  // the saved mark

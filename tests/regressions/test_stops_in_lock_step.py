@@ -5,9 +5,9 @@ import signal
 
 import myelin
 import pytest
-from commands import attempt, in_background
+from commands import attempt, await_folder, in_background
 from harness import PATIENCE_S, wait_until
-from lab import Lab
+from lab import ON_CLUSTER, Lab, without
 from robots import LOCKSTEP
 from verdict import promise
 
@@ -69,3 +69,40 @@ def test_a_stop_that_cannot_save_returned_steps_fails(cli):
             job.stop()
     lab.signal(signal.SIGCONT, 3, 4)
     cli("resume", "run", "--ticks", 500)
+
+
+def crash_behind_returned_steps(cli, cells):
+    """Steps have returned up to tick 2,000, and 10 ticks are saved."""
+    lab = Lab(cli, 5).start()
+    motor_before_cortex(cells, motor_on=["n0", "n1"], cortex_on=["n3", "n4"]).save("model.toml")
+    cli.start("run", "model.toml", "--out", "run", "--ticks", 5000, "--pace", "lockstep", *ON_CLUSTER)
+    await_folder(cli, "run")
+    with myelin.connect("run") as run:
+        run.step(10)
+        assert run.saved() == 10
+        lab.signal(signal.SIGSTOP, 3, 4)
+        run.step(1990)
+        run.close(flush=False)
+    lab.cut_power()
+    return lab
+
+
+@pytest.mark.parametrize("gone", [(), (0,)])
+def test_a_stop_after_a_crash_fails_if_steps_are_not_saved(cli, gone):
+    lab = crash_behind_returned_steps(cli, 1000)
+    lab.start(*lab.others(*gone))
+    stop = attempt(cli, "stop", "run", *without(*gone))
+    with promise():
+        assert stop.returncode == 1
+        assert "may have returned before the run halted, up to tick 2000" in stop.stderr
+    assert "stopped at saved tick 10" in cli("stop", "run", *without(*gone)).stderr
+    cli("resume", "run", "--ticks", 2000, *without(*gone))
+
+
+def test_a_stop_early_in_a_resume_keeps_the_steps_from_before_the_crash(cli):
+    crash_behind_returned_steps(cli, 500_000).start()
+    cli.start("resume", "run")
+    cli.wait_for_saved("run", 11)
+    cli("stop", "run")
+    with promise():
+        assert cli.status("run")["saved_ticks"] == 2000
