@@ -101,6 +101,32 @@ RecordCheck check_past_stalls(const RunFolder& folder, std::vector<std::string>&
   return check;
 }
 
+// Two members share a zone, while a sound node of the run is in one that has none.
+bool seat_is_due(const FailureDomains& domains, const ClusterView& cluster) {
+  const auto& members = cluster.members();
+  const auto shares_a_zone = [&](NodeId member) { return domains.lost_with(member, members) > 1; };
+  if (cluster.leader() == kNoNode || std::ranges::none_of(members, shares_a_zone)) return false;
+  for (NodeId node = 0; node < cluster.nodes().size(); ++node) {
+    const NodeView& view = cluster.nodes()[node];
+    if (view.reachable && view.status && view.status->role == msg::Status::Role::kWorker &&
+        view.status->trouble.empty() && domains.lost_with(node, members) == 0)
+      return true;
+  }
+  return false;
+}
+
+// An ended run is whole without a zone that has two of its members, but reading it then takes `--without`.
+// The wait is bounded, since the leader goes by the zones that the run began with.
+void await_seats(const RunFolder& folder) {
+  const std::vector<NodeSpec>& nodes = folder.setup()->nodes;
+  if (std::ranges::all_of(nodes, [](const NodeSpec& node) { return node.zone.empty(); })) return;
+  const FailureDomains domains(nodes);
+  Session session(folder);
+  session.change([](Client& client) { client.cluster().survey(true); });
+  session.wait([](Client& client) { return client.cluster().surveyed(); }, 2 * kSecond);
+  session.wait([&](Client& client) { return !seat_is_due(domains, client.cluster()); }, 10 * kSecond);
+}
+
 void fail_with(const Problems& problems) {
   for (const std::string& problem : problems) fmt::print("{}\n", problem);
   std::fflush(stdout);
@@ -170,6 +196,7 @@ void verify(const RunFolder& folder, bool rebuild) {
                fmt::join(check.lost_snapshots, ", "));
   }
   fail_with(problems);
+  if (check.progress.over()) await_seats(folder);
   fmt::print("ok: {} saved ticks and the input log are whole and equal on two machines ({} bytes read){}\n",
              check.progress.saved - folder.setup()->options.first_tick, check.bytes,
              rebuild && check.from_disks ? "; every module was rebuilt from each holder's disk" : "");

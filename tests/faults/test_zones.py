@@ -207,3 +207,17 @@ def test_a_zone_that_was_down_at_the_start_gets_its_seat(myelin, zoned, command)
     cluster.until_saving()
     cluster.start(4)
     cluster.until_spread()
+
+
+def test_verify_waits_for_the_seat_of_an_ended_run_to_go_back(myelin, zoned):
+    cluster = zoned("aabc")
+    myelin.run(myelin.write(TWO_MODULES), "run", STRETCH, "--cluster", cluster.file)
+    record = myelin.export("run", "spikes")
+    cluster.kill(3)
+    cluster.until("zone a has two seats", lambda status: members(status) == [0, 1, 2])
+    cluster.until_verified()
+    cluster.start(3)
+    cluster.until("zone c is back", lambda status: not status["degraded"])
+    cluster.until_verified()
+    cluster.wipe("a")
+    assert same(myelin.export("run", "spikes"), record)
