@@ -202,6 +202,7 @@ void stop(Arguments& arguments) {
                               : stop_run(parse_run_id(arguments.subject), cluster, arguments.options.without);
   std::cerr << "stopped at saved tick " << stopped.saved << '\n';
   if (!stopped.caveat.empty()) std::cerr << stopped.caveat << '\n';
+  if (!stopped.failure.empty()) throw RunError(stopped.failure);
 }
 
 }  // namespace

@@ -88,13 +88,23 @@ void bring_up_to_date(RunFolder& folder, const msg::Roster& roster, Tick saved) 
                              plan.end.progress.saved, plan.doubt, errors, how_to_give_up(line, plan.needed)));
 }
 
+// Of a run that was halted. Only its robot knew which of the supplied steps had returned.
+std::string unsaved_steps(const Setup& setup, const Progress& end) {
+  if (!setup.options.lockstep || end.sealed.empty() || std::ranges::min(end.sealed) <= end.saved) return {};
+  return fmt::format(
+      "the stop could not save the steps that may have returned before the run halted, up to tick {}; "
+      "`myelin resume` computes them again",
+      std::ranges::min(end.sealed));
+}
+
 struct LoggedEnd {
-  Tick saved = 0;
+  Stopped stopped;
   bool unbroken = false;  // the nodes still have the run's clock, so none has come back with an older log
 };
 
 // Steps that have returned take as long as they take to be saved, and the leader gives up if they stall.
-void await_stop(Connection& connection) {
+// False if the run was over already.
+bool await_stop(Connection& connection) {
   bool saves_steps = false;
   bool saw_it_going = false;
   std::string failure;
@@ -105,20 +115,23 @@ void await_stop(Connection& connection) {
     failure = view.progress().failure;
     return view.ended();
   };
+  // A look comes first, since the run may end before the next.
+  connection.wait_until(ended, 0);
+  connection.with_client([](Client& client) { client.commands().stop(); });
   while (!connection.wait_until(ended, kTimeToEndRun) && std::exchange(saves_steps, false)) {
   }
   if (saw_it_going && failure.starts_with(msg::kStepsNotSaved)) throw RunError(failure);
+  return saw_it_going;
 }
 
 // Nothing if the run has no leader to end it.
 std::optional<LoggedEnd> stop_through_log(RunFolder& folder) {
   Connection connection(folder);
-  connection.with_client([](Client& client) { client.commands().stop(); });
   const auto answered = [](const ClusterView& view) { return view.ended() || view.leader() != kNoNode; };
   // The command of a local run starts its nodes again.
   const bool supervised = folder.manifest().local && RunClaim::stands(folder.path());
   if (!connection.wait_until(answered, supervised ? kTimeToEndRun : kTimeToFindLeader)) return std::nullopt;
-  await_stop(connection);
+  const bool ended_it = await_stop(connection);
   // Without a leader, the end may be that of an earlier stop which left the log as it was.
   const auto confirmed = [&](const ClusterView& view) {
     return view.ended() && view.certain() && view.progress().over() &&
@@ -127,19 +140,21 @@ std::optional<LoggedEnd> stop_through_log(RunFolder& folder) {
   if (!connection.wait_until(confirmed, 0)) return std::nullopt;
   await_all_told(connection);
   std::optional<msg::Roster> roster;
-  LoggedEnd end{connection.progress().saved};
+  LoggedEnd end{{connection.progress().saved}};
   connection.with_client([&](Client& client) {
     const ClusterView& view = client.cluster();
     roster = view.later_roster();
     end.unbroken = view.leader() != kNoNode && view.progress().phase != Phase::kFailed &&
                    view.nodes()[view.leader()].status->reading.clock == view.progress().clock;
+    if (ended_it && !end.unbroken) end.stopped.failure = unsaved_steps(view.setup(), view.progress());
   });
-  if (roster) bring_up_to_date(folder, *roster, end.saved);
+  if (roster) bring_up_to_date(folder, *roster, end.stopped.saved);
   return end;
 }
 
-Stopped stopped_as(const Refounding& plan) {
+Stopped stopped_as(const Setup& setup, const Refounding& plan) {
   Stopped stopped{plan.end.progress.saved};
+  if (!plan.over) stopped.failure = unsaved_steps(setup, plan.end.progress);
   if (plan.known_saved > stopped.saved) {
     stopped.caveat =
         fmt::format("ticks {} to {} were saved, but every disk with their part of the input log is lost",
@@ -324,19 +339,19 @@ Stopped stop_run(RunFolder folder, const GoneNodes& gone) {
   const Setup setup = *folder.without(gone).setup();
   call_off_resumes(folder);
   const std::optional<LoggedEnd> end = stop_through_log(folder);
-  if (end && (end->unbroken || !lacks_samples(folder, gone, setup))) return {end->saved};
+  if (end && (end->unbroken || !lacks_samples(folder, gone, setup))) return end->stopped;
   if (folder.manifest().local) {
     const RunClaim claim(folder.path());
     const Refounding plan = LocalDisks(folder, gone).refound(Intent::kStop);
     secure_snapshots(folder);
-    return stopped_as(plan);
+    return stopped_as(setup, plan);
   }
   const Refounded refounded(folder, setup, Intent::kStop);
   const Refounding& plan = refounded.plan();
   if (!plan.needed.empty())
     refuse(command_line("stop", folder.path(), gone), plan, refounded.connection_errors(setup));
   bring_up_to_date(folder, plan.roster, plan.end.progress.saved);
-  return stopped_as(plan);
+  return stopped_as(setup, plan);
 }
 
 }  // namespace myelin

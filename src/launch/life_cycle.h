@@ -24,7 +24,8 @@ bool repair_local_run(const RunFolder& folder, bool read_chunks);
 
 struct Stopped {
   Tick saved = 0;
-  std::string caveat;  // for the user, or empty
+  std::string caveat;   // for the user, or empty
+  std::string failure;  // the run has ended, but short of what a stop promises
 };
 
 // Ends the run, through its input log if that has a leader, and otherwise with what all members hold. Throws

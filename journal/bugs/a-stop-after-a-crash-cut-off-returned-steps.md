@@ -1,0 +1,10 @@
+# A stop after a crash cut off steps that had returned, with status 0
+
+- **Found by** a model, which built the leases, and reproduced by another as a tester.
+- **How it showed.** Steps had returned up to tick 2,000 when the power was cut. `stop` ended the run at tick 10, or at 1,440 if a `resume` had just begun.
+- **Cause.** The members keep the robot's word only in memory, and under one clock.
+- **Fix.** The log has how far steps were supplied, which bounds those that returned. Under a new clock, a stop saves all that was supplied before it. A stop of a halted run ends it as before, and then fails if that is short of the bound.
+- **Not chosen.** Logging the robot's word costs a commit in each step. Computing the ticks in a halted run's stop needs holders that may be gone.
+- **Tests.** `test_a_stop_after_a_crash_fails_if_steps_are_not_saved` and `test_a_stop_early_in_a_resume_keeps_the_steps_from_before_the_crash`.
+- **Cost.** The stop also fails if the crash came in a step that never returned.
+- **Left.** A model without inputs logs no steps. A robot that dies within 200 ms of a step has not told the members that it returned.
