@@ -7,4 +7,6 @@
 - **Not chosen.** Logging the robot's word costs a commit in each step. Computing the ticks in a halted run's stop needs holders that may be gone.
 - **Tests.** `test_a_stop_after_a_crash_fails_if_steps_are_not_saved` and `test_a_stop_early_in_a_resume_keeps_the_steps_from_before_the_crash`.
 - **Cost.** The stop also fails if the crash came in a step that never returned.
-- **Left.** A model without inputs logs no steps. A robot that dies within 200 ms of a step has not told the members that it returned.
+- **A relative.** A robot that died right after a step had not told the members of it, so a stop beside stalled holders saved 10 of 500 ticks. Any step that is supplied and leased now counts as returned
+  (`test_a_stop_waits_for_the_last_step_of_a_robot_that_has_died`). A run that is stuck in a short step therefore takes 20 s to stop, and fails.
+- **Left.** A model without inputs logs no steps, so neither fix reaches it.

@@ -30,6 +30,11 @@ bool ReturnedSteps::lacks(Tick to) const {
   return kept_.clock == progress_.clock && progress_.saved < std::min({to, sealed_, progress_.end});
 }
 
+// A robot may die before it has told of its last step, so any that is supplied and leased counts.
+Tick ReturnedSteps::returned() const {
+  return progress_.sealed.empty() ? kept_.returned : std::max(kept_.returned, std::min(kept_.to, sealed_));
+}
+
 bool ReturnedSteps::lacks_earlier_steps() const {
   return context_.run->options.lockstep && context_.has_clock() && progress_.saved < supplied_before_;
 }
@@ -38,17 +43,16 @@ bool ReturnedSteps::awaited() const {
   const Nanos stalled = context_.now - moved_at_;
   if (lacks_earlier_steps()) return stalled < kWaitForReturnedSteps;
   if (!context_.run->options.lockstep || !context_.running()) return false;
-  if (lacks(kept_.returned)) return stalled < kWaitForReturnedSteps;
+  if (lacks(returned())) return stalled < kWaitForReturnedSteps;
   if (lacks(kept_.to)) return stalled < kWaitForSuppliedTicks;
   return !progress_.sealed.empty() && progress_.saved < std::min(sealed_, progress_.end) &&
          context_.now - stop_began_ < kWaitForSuppliedTicks;
 }
 
 std::string ReturnedSteps::shortfall() const {
-  const Tick returned =
-      std::max(lacks(kept_.returned) ? kept_.returned : 0, lacks_earlier_steps() ? supplied_before_ : 0);
-  if (returned == 0) return {};
-  return fmt::format("{}, up to tick {}; `myelin resume` computes them again", msg::kStepsNotSaved, returned);
+  const Tick to = std::max(lacks(returned()) ? returned() : 0, lacks_earlier_steps() ? supplied_before_ : 0);
+  if (to == 0) return {};
+  return fmt::format("{}, up to tick {}; `myelin resume` computes them again", msg::kStepsNotSaved, to);
 }
 
 }  // namespace myelin

@@ -24,6 +24,7 @@ class ReturnedSteps {
   std::string shortfall() const;
 
  private:
+  Tick returned() const;
   bool lacks(Tick to) const;
   bool lacks_earlier_steps() const;
 

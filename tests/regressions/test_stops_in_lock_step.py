@@ -2,10 +2,13 @@
 
 import contextlib
 import signal
+import subprocess
+import sys
+import time
 
 import myelin
 import pytest
-from commands import attempt, await_folder, in_background
+from commands import attempt, await_folder, begin, finish, in_background
 from harness import PATIENCE_S, wait_until
 from lab import ON_CLUSTER, Lab, without
 from robots import LOCKSTEP
@@ -43,12 +46,13 @@ def test_a_stop_from_outside_keeps_every_step_of_a_robot_that_steps_on(cli, with
 
     returned = []
     model = motor_before_cortex(300_000, with_sensor)
-    with myelin.start(model, "run", 10**8, **LOCKSTEP) as job, job.connect() as run:
+    stopped = pytest.raises(myelin.RunError, match=r"stopped with \d+ ticks saved")
+    with stopped, myelin.start(model, "run", 10**8, **LOCKSTEP) as job, job.connect() as run:
         robot = in_background(step_until_the_end)
         wait_until(lambda: sum(returned) >= 500, "the robot is ahead")
         cli("stop", "run")
         robot.result(PATIENCE_S)
-        job.stop()
+        job.wait()
     with promise():
         assert cli.status("run")["saved_ticks"] >= sum(returned)
 
@@ -71,8 +75,8 @@ def test_a_stop_that_cannot_save_returned_steps_fails(cli):
     cli("resume", "run", "--ticks", 500)
 
 
-def crash_behind_returned_steps(cli, cells):
-    """Steps have returned up to tick 2,000, and 10 ticks are saved."""
+def stall_behind_returned_steps(cli, cells):
+    """Steps have returned up to tick 2,000, their robot is dead, and 10 ticks are saved."""
     lab = Lab(cli, 5).start()
     motor_before_cortex(cells, motor_on=["n0", "n1"], cortex_on=["n3", "n4"]).save("model.toml")
     cli.start("run", "model.toml", "--out", "run", "--ticks", 5000, "--pace", "lockstep", *ON_CLUSTER)
@@ -80,16 +84,25 @@ def crash_behind_returned_steps(cli, cells):
     with myelin.connect("run") as run:
         run.step(10)
         assert run.saved() == 10
-        lab.signal(signal.SIGSTOP, 3, 4)
-        run.step(1990)
-        run.close(flush=False)
-    lab.cut_power()
+    lab.signal(signal.SIGSTOP, 3, 4)
+    robot = "import myelin, os; run = myelin.connect('run'); run.step(1990); os._exit(0)"
+    subprocess.run([sys.executable, "-c", robot], check=True, timeout=PATIENCE_S)
     return lab
+
+
+def test_a_stop_waits_for_the_last_step_of_a_robot_that_has_died(cli):
+    lab = stall_behind_returned_steps(cli, 1000)
+    stop = begin(cli, "stop", "run")
+    time.sleep(3)
+    lab.signal(signal.SIGCONT, 3, 4)
+    with promise():
+        assert "stopped at saved tick 2000" in finish(stop, PATIENCE_S).stderr
 
 
 @pytest.mark.parametrize("gone", [(), (0,)])
 def test_a_stop_after_a_crash_fails_if_steps_are_not_saved(cli, gone):
-    lab = crash_behind_returned_steps(cli, 1000)
+    lab = stall_behind_returned_steps(cli, 1000)
+    lab.cut_power()
     lab.start(*lab.others(*gone))
     stop = attempt(cli, "stop", "run", *without(*gone))
     with promise():
@@ -100,7 +113,9 @@ def test_a_stop_after_a_crash_fails_if_steps_are_not_saved(cli, gone):
 
 
 def test_a_stop_early_in_a_resume_keeps_the_steps_from_before_the_crash(cli):
-    crash_behind_returned_steps(cli, 500_000).start()
+    lab = stall_behind_returned_steps(cli, 500_000)
+    lab.cut_power()
+    lab.start()
     cli.start("resume", "run")
     cli.wait_for_saved("run", 11)
     cli("stop", "run")
