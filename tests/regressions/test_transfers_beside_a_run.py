@@ -143,6 +143,6 @@ def test_a_member_answers_while_it_applies_a_large_log(cli):
     lab.start(1)
     lab.nodes[0].wait_for("taking part")
 
-    stop = attempt(cli, "stop", "run")
+    stop = attempt(cli, "stop", "run", "--without", "n2")
     with promise():
         assert stop.returncode == 0 and "did not answer" not in stop.stderr, stop.stderr

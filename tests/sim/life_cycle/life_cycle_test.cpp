@@ -78,7 +78,9 @@ TEST_P(LifeCycle, AnEarlierRunIsResumedFromTheCopiesOnAddedMachines) {
   site.world().run_for(kSecond);
   for (const NodeId machine : std::vector(site.listed())) {
     site.add_machine();
-    if (random.chance(0.5)) EXPECT_TRUE(site.takes_another_run());
+    if (random.chance(0.5)) {
+      EXPECT_TRUE(site.takes_another_run());
+    }
     site.retire(machine);
     site.world().run_for(kTimeToCopy);
   }

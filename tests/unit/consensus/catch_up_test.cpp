@@ -20,7 +20,9 @@ struct CatchUp : testing::Test {
       const SuffixPart piece = sender.next(log, ++now);
       EXPECT_LT(encode(piece).size(), 400'000);
       if (piece.last) return receiver.add({}, piece);
-      if (between(count)) EXPECT_FALSE(receiver.add({}, piece));
+      if (between(count)) {
+        EXPECT_FALSE(receiver.add({}, piece));
+      }
     }
   }
 
