@@ -175,14 +175,15 @@ class QuorumCheck {
       const ReplicaState* log = find(name);
       return log != nullptr && log->lost_log() && std::ranges::count(newest().predecessors, name) > 0;
     };
-    return newest().is_first_seed() && result_.absent.empty() && std::ranges::none_of(nodes_, unmarked) &&
+    return result_.absent.empty() && std::ranges::none_of(nodes_, unmarked) &&
            std::ranges::any_of(result_.members, lost);
   }
 
   // Members store a commit mark after they have acted on it.
   std::int64_t readable() const {
     if (!logs_) return result_.entries;
-    if (may_have_lost_second_seed()) return std::max(result_.entries, newest().end());
+    if (newest().is_first_seed() && (logs_->established() || may_have_lost_second_seed()))
+      return std::max(result_.entries, newest().end());
     std::int64_t on_two_disks = -1;
     for (const auto& [name, log] : nodes_) {
       if (log != &newest() && log->has_log() && log->ballot() == newest().ballot())

@@ -145,6 +145,8 @@ TEST_F(QuorumTest, WhatASecondSeedHasCommittedStaysReadable) {
   // The next founding takes its commit mark from the newest log.
   EXPECT_EQ(weighed({{"a", first}, {"b", second}, {"c", marked}}).newest.node, "b");
   EXPECT_EQ(weighed({{"a", first}, {"b", kEmpty}, {"c", marked}}).readable, 51);
+  // The repair has copied the first seed to the empty disk.
+  EXPECT_EQ(weighed({{"a", first}, {"b", first}, {"c", marked}}).readable, 51);
   EXPECT_EQ(weighed({{"a", first}, {"b", marked}, {"c", marked}}).readable, 50);
   EXPECT_EQ(weighed({{"a", first}, {"b", kEmpty}, {"c", log_of(50)}}).readable, 50);
 }
