@@ -344,8 +344,8 @@ Assessment assess(RunId run, const std::vector<Disk>& disks, const std::vector<s
   if (newest == nullptr) return {.shortfall = "the setup"};
   Assessment assessment = Assessor(run, disks, *newest, any_member_retired(disks, silent)).result;
   spare_other_generations(disks, silent, *newest, assessment);
-  for (auto& [name, admission] : admissions(disks, silent))
-    assessment.orders[name].admission = std::move(admission);
+  for (const auto& [name, admission] : admissions(disks, silent))
+    assessment.orders[name].admission = admission;
   return assessment;
 }
 
