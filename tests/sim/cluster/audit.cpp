@@ -7,6 +7,7 @@
 #include "node/rebuild.h"
 #include "platform/record_file.h"
 #include "protocol/list_file.h"
+#include "protocol/pages.h"
 #include "sim/cluster/violation.h"
 #include "sim/cluster/zones.h"
 #include "store/chunks.h"
@@ -177,10 +178,13 @@ void Audit::check_pruned(NodeId node, const std::string& path) const {
     const Tick trailed = cluster_.mark_reaching(chunk_end).computed - chunk_end;
     ahead = std::min(ahead, std::max(stepped, trailed < kChunkTicks ? 0 : trailed));
   }
-  // The limit allows for a checkpoint in every chunk. Those in pages may be further apart.
+  // The limit allows for a checkpoint in every chunk. Those in pages are up to a sweep's period apart.
   Tick older = 0;
-  for (const CheckpointPtr& checkpoint : paged_checkpoints(node))
-    older = std::max(older, progress().saved - checkpoint->tick - kChunkTicks);
+  for (const CheckpointPtr& checkpoint : paged_checkpoints(node)) {
+    const Sweeps sweeps(cluster_.setup().options, checkpoint->module, checkpoint->pages.size());
+    const Tick age = std::min(progress().saved - checkpoint->tick, sweeps.period() + kLongestReach);
+    older = std::max(older, age - kChunkTicks);
+  }
   require(progress().saved - began <= kLongestKept + older + std::min(ahead, kMostAhead),
           "n{} keeps a module log that it began {} ticks ago, and that was up to {} ticks ahead", node,
           progress().saved - began, ahead);
