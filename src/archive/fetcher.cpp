@@ -42,7 +42,7 @@ void Fetcher::poll() {
     run_ = order.key();
     transfers_ = {order.mapped().transfers.begin(), order.mapped().transfers.end()};
     tidy_ = order.mapped().tidy;
-    admission_ = std::move(order.mapped().admission);
+    admission_ = order.mapped().admission;
     if (!called_off()) look();
   }
 }
