@@ -73,3 +73,21 @@ A model that wrote none of them read every changed line of the fault, regression
 
 `tests/faults/promises.md` only gained a row. `docs/promises.md` is weaker in three places, apart from `--without`: no marker after the end, events after the end beside an old disk and an absent member,
 and a log that has lost just its last records, which file times sometimes showed.
+
+## Verdicts on the last changes, up to d0f9c72
+
+Another model that wrote none of them read the later changes and the last reviewer's own. It built nothing.
+
+| test | as strict? |
+|---|---|
+| The lost snapshots of `--many-runs` | Looser, and rightly: the next loss is allowed only once `verify` passes. The excuse covers every snapshot of that run, and not only the one with a single copy, until two copies of all are seen |
+| The wait before the check of pruned logs | Looser, and rightly: [a standby needs its log](bugs/a-standby-still-fetches-pages-at-the-end.md) until it has the pages. The wait is bounded, and the check then runs anyway. It delays the check of the other nodes too |
+| The limit on a module log's age | No. Some allowance is right, since checkpoints were 17,280 ticks apart and the limit was 16,384. But it grew with the newest checkpoint's age without bound, so a holder that had stopped taking checkpoints would have passed. It now ends at one sweep's period. That bound was parsed, and not run |
+| [A reader past the saved mark](bugs/a-reader-finds-a-commit-first.md) | Yes. It applies only without a leader, the synced disks must show the save, and the run may then not end before it, which is a new check |
+| `test_a_member_answers_while_it_applies_a_large_log` | Yes, with `--without` as the rule orders. No `stop` prints "did not answer" any more, so that half of the assertion is idle. The same condition is now a refusal, which its status 0 excludes |
+| `found_halfway`, and the entries owed to a reader of a halted run | Stricter, with nothing taken away |
+| The entries that `verify` owes | As strict as at 7f0c310, and **it fails**: in `--commands` seeds 6222459 and 6244484, `verify` passes with every tick but without two entries. They were logged after the end, and one member is off and another set back. The judge stays, since [a pass promises](../docs/reading.md#verify) every entry on two machines and allows the next loss |
+| Folders and files set back in the plain simulation | Wider, with the same judges. The older kinds are drawn less often: an empty or damaged disk in a quarter of the losses each, and a whole old disk in an eighth, where each had a third. Old seeds draw other faults now |
+| The exact end of simulated runs with own cells | Yes: it touches only the new range of seeds |
+| `test_stops_in_lock_step` | Stricter: the robot dies without closing, and the outside `stop` alone must end the run |
+| `test_zones`, `test_log_outages`, `life_cycle_test` | Yes: only new tests, and braces |
