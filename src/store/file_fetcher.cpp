@@ -107,15 +107,19 @@ void FileFetcher::visited(const FileId& id, Found own, const std::string& error)
     return node == context_.self ? own == Found::kNo : also_lack_.contains(node);
   };
   const bool asked_all = !found && missing_ && error.empty();
-  const Attempt attempt{
-      id,
-      found,
-      asked_all,
-      asked_all && std::ranges::all_of(context_.placement.holders[id.module], lacks_it, &Holder::node),
-      asked_all && lacks_it(context_.self) && std::ranges::all_of(sources(), lacks_it),
-      std::ranges::none_of(
-          context_.placement.holders[id.module], [&](NodeId node) { return also_lack_.contains(node); },
-          &Holder::node)};
+  // A holder that is gone stays listed until its successor is whole, so the source's answer must be enough.
+  const bool source_lacks_it = context_.placement.find(id.module, source_) != nullptr && lacks_it(source_);
+  const bool holders_lack_it =
+      (source_lacks_it && lacks_it(context_.self)) ||
+      std::ranges::all_of(context_.placement.holders[id.module], lacks_it, &Holder::node);
+  const Attempt attempt{id,
+                        found,
+                        asked_all,
+                        asked_all && holders_lack_it,
+                        asked_all && lacks_it(context_.self) && std::ranges::all_of(sources(), lacks_it),
+                        std::ranges::none_of(
+                            context_.placement.holders[id.module],
+                            [&](NodeId node) { return also_lack_.contains(node); }, &Holder::node)};
   due_ = !error.empty() ? context_.host.now() + kRetryTime : asked_all ? context_.host.now() + kAskAgain : 0;
   missing_ = true;
   asks_ = 0;

@@ -15,7 +15,7 @@ class FileFetcher {
     FileId id;
     bool found = false;
     bool asked_all = false;        // or else it has only looked at its own disk, and goes on to ask
-    bool holders_lack_it = false;  // all the others have said so
+    bool holders_lack_it = false;  // its source has said so, or all the others have
     bool all_lack_it = false;
     bool unanswered = false;  // none of the other holders has said anything
   };
