@@ -44,3 +44,20 @@ The rule left about as much code as it found. A search for fields, messages and 
 - A candidate with one member written off and another retired won with no answer at all.
 - The leader waited for the reopening's syncs even after the run had ended again, and repaired nothing meanwhile.
 - The refusal first said "lost disk". An older case reads "lost" as a false claim that data is gone, as a user might.
+
+## What 10,000 fresh histories leave
+
+`myelin_sim --commands --seeds 7000000..7009999` at 46b8fdf fails 12. Later commits may give these seeds other histories.
+
+| seeds | what the judge says |
+|---|---|
+| 7001442, 7002108, 7002477, 7004179, 7006951, 7007853, 7007896, 7009865 | `verify` passes with every saved tick, but without 1 to 3 last entries that a reader was given |
+| 7007075, 7009256 | a reader ends 1 or 2 entries short |
+| 7000252 | with every machine back, `resume` calls a member silent whose setup is damaged |
+| 7005198 | with every machine back, no node gives a module's ticks. One machine was emptied and then retired, and two foundings were cut short |
+
+None is traced to its end. An earlier seed of the first kind had three entries on one disk, which a follower read and which were then lost with that disk.
+That is the second point under "What no rule gives", from its other side: whichever way readers guess about an entry on one disk, some history makes them wrong.
+
+An untried cure is to give a client an entry only once a commit mark past it is synced on two members. One of those marks survives any single disk, so readers would go by marks alone and guess nothing.
+It costs a second round of syncs before a save is visible.

@@ -31,3 +31,5 @@ It now has five for every eight, and ctest, Spin and the linters run beside it, 
 Before that change, the whole suite passed with 14 workers at a load of 55.
 
 clang-tidy reads the same large units, so its header filter now takes `.cpp` files. Planted faults showed that it still reports in them, except for `misc-unused-alias-decls`, which looks only at a unit's main file and is gone from the list.
+
+`.ci/run` then took 13 minutes in a fresh clone on 32 cores, with Debian's packages already installed and a small build running beside it. pytest took 10 of them, with 220 more tests than before.
