@@ -61,3 +61,5 @@ That is the second point under "What no rule gives", from its other side: whiche
 
 An untried cure is to give a client an entry only once a commit mark past it is synced on two members. One of those marks survives any single disk, so readers would go by marks alone and guess nothing.
 It costs a second round of syncs before a save is visible.
+
+Plain `myelin_sim` failed none of 10,000 fresh seeds with the code of e5a91d6. They were 500 runs of 20, from random places between 10⁸ and 9.6 × 10⁹, so they had every kind of model.

@@ -14,7 +14,8 @@ Ninja's log showed 5 to 10 s for nearly every file, however short. The time went
 | 7f0c310, a unit for each file | 60.3 (57.9 to 60.7) | 128 (123 to 131) |
 | 11d3220, a unit for each target | 14.3 (13.5 to 14.7) | 76 (70 to 78) |
 
-With the tests and the Python package it went from 72 core-minutes to 24, in one run each on another machine.
+Steps, own cells and the importer then added code. At e5a91d6 one build took 17.6 core-minutes, against 66.7 for 7f0c310 on that same, slower machine.
+With the tests and the Python package, the units alone took it from 72 core-minutes to 24, in one run each on another machine.
 
 - **One unit for each target, and not batches.** A new file moves the borders between batches, so two private names that had never met would break someone else's build.
   With whole targets, a clash shows when it is written. About 60 names had to change. The price is that one edit in `client/` recompiles for a minute, where it took 10 s.
@@ -33,3 +34,4 @@ Before that change, the whole suite passed with 14 workers at a load of 55.
 clang-tidy reads the same large units, so its header filter now takes `.cpp` files. Planted faults showed that it still reports in them, except for `misc-unused-alias-decls`, which looks only at a unit's main file and is gone from the list.
 
 `.ci/run` then took 13 minutes in a fresh clone on 32 cores, with Debian's packages already installed and a small build running beside it. pytest took 10 of them, with 220 more tests than before.
+At e5a91d6 it took 12 minutes 17 s.
