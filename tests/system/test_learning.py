@@ -156,7 +156,9 @@ def test_a_long_way_from_any_snapshot_is_announced(myelin, parent):
     assert myelin("export", parent, "synapses", "--at", 2100).stderr == ""
     assert myelin("export", parent, "synapses").stderr == ""
     myelin.run("model.toml", "long", 20_000)
-    assert "recomputing ticks 0 to 4999;" in myelin("export", "long", "synapses", "--at", 5000).stderr
+    # A run may end before its holders have dropped their older checkpoints. A gathered run has none.
+    myelin("gather", "long", "--out", "bare")
+    assert "recomputing ticks 0 to 4999;" in myelin("export", "bare", "synapses", "--at", 5000).stderr
 
 
 def test_ticks_that_are_not_saved_and_other_tables_are_refused(myelin):
