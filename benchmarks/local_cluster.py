@@ -35,6 +35,12 @@ class LocalCluster:
         self._myelin, self._stack, self._errors = myelin, stack, errors
         self._prefixes: dict[int, list[str]] = {}
         self._nodes: dict[int, Process] = {}
+        self._cores: dict[int, list[int]] = {}
+        self._busy_loops: list[Process] = []
+
+    def confine(self, index: int, cores: list[int]) -> None:
+        """Gives a node cores of its own, before it starts."""
+        self._cores[index] = cores
 
     def start(self, nodes: int, threads: int, wire_mbit: int | None) -> None:
         network = "10.0.0" if wire_mbit else f"127.{os.getpid() % 250 + 1}.0"
@@ -74,12 +80,28 @@ class LocalCluster:
     def _start_node(self, index: int) -> None:
         name = f"n{index}"
         node = ["node", "--cluster", self.file, "--name", name, "--data", self.file.with_name(name)]
-        self._nodes[index] = self._spawn([*self._prefixes.get(index, []), *self._myelin.command(*node)])
+        prefix = self._prefixes.get(index, [])
+        if index in self._cores:
+            prefix = [*prefix, "taskset", "--cpu-list", ",".join(map(str, self._cores[index]))]
+        self._nodes[index] = self._spawn([*prefix, *self._myelin.command(*node)])
+
+    def lose(self, index: int) -> None:
+        self._nodes[index].kill()
+
+    def crowd(self, index: int, loops_on_a_core: int) -> None:
+        """Starts busy loops on the cores of a confined node."""
+        for core in self._cores[index] * loops_on_a_core:
+            loop = ["taskset", "--cpu-list", str(core), "sh", "-c", "while :; do :; done"]
+            self._busy_loops.append(self._spawn(loop))
+
+    def end_crowding(self) -> None:
+        while self._busy_loops:
+            self._busy_loops.pop().kill()
 
     # Each fault returns once it is over.
 
     def kill(self, index: int) -> None:
-        self._nodes[index].kill()
+        self.lose(index)
         time.sleep(FAULT_S)
         self._start_node(index)
 

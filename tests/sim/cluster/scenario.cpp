@@ -5,6 +5,7 @@
 #include "engine/engine.h"
 #include "model/load.h"
 #include "placement/placement.h"
+#include "sim/cluster/burst.h"
 #include "sim/cluster/random_model.h"
 #include "sim/cluster/zones.h"
 #include "unit/placement/assumed_costs.h"
@@ -115,6 +116,7 @@ Mode usual_mode(std::uint64_t seed) {
 }
 
 Scenario draw_scenario(std::uint64_t seed, Mode mode) {
+  if (mode == Mode::kBurst) return burst_scenario(seed);
   Random random(~seed);
   Scenario scenario;
   Setup setup{.id = random.next() | RunId{1} << 63U, .numerics = kNumericsVersion};

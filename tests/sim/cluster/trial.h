@@ -25,6 +25,7 @@ class Trial {
   void endure_noise();
   void follow_drift();
   void fall_behind();
+  void catch_up_after_burst();
   void ruin_every_copy();
   void diverge();
   void diverge_unseen(ModuleId faulty, NodeId faulty_node);

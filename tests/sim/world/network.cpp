@@ -52,8 +52,8 @@ void Network::send(Machine& from, Peer to, std::optional<Channel> channel, Bytes
   }
   if (random.chance(wires.stall_chance)) arrival += random.between(0, wires.stall);
   Connection::End& end = connection->other(connection->end_at(from));
-  arrival =
-      std::max(arrival, end.last_arrival) + wires.per_kilobyte * static_cast<Nanos>(message.size()) / 1024;
+  const Nanos per_kilobyte = wires.per_kilobyte + (channel == Channel::kBulk ? wires.bulk_per_kilobyte : 0);
+  arrival = std::max(arrival, end.last_arrival) + per_kilobyte * static_cast<Nanos>(message.size()) / 1024;
   end.last_arrival = arrival;
   end.unread += message.size();
   end.incoming.push_back({arrival, std::move(message)});

@@ -12,9 +12,10 @@ struct Wires {
   Nanos delay = 500 * kMicrosecond;  // one way
   Nanos jitter = 200 * kMicrosecond;
   Nanos per_kilobyte = kMicrosecond;
-  double loss_chance = 0;   // that a message between nodes vanishes, and nobody is told
-  double reset_chance = 0;  // that sending one breaks its connection
-  double stall_chance = 0;  // that it holds up its connection, by up to `stall`
+  Nanos bulk_per_kilobyte = 0;  // on top of that, since the bulk channel is paced
+  double loss_chance = 0;       // that a message between nodes vanishes, and nobody is told
+  double reset_chance = 0;      // that sending one breaks its connection
+  double stall_chance = 0;      // that it holds up its connection, by up to `stall`
   Nanos stall = 200 * kMillisecond;
   Nanos timeout = 2 * kSecond;       // after which a connection that makes no progress breaks
   Nanos redial = 10 * kMillisecond;  // for so long after a break, messages are dropped

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "sim/cluster/scenario.h"
+
+namespace myelin::sim {
+
+// A brain wired like the lab, on mirror pairs of noisy machines that it fills by half, beside two spares.
+Scenario burst_scenario(std::uint64_t seed);
+
+}  // namespace myelin::sim
