@@ -1,0 +1,77 @@
+// Bands that take several steps without hearing of each other, against the plainest way to the same spikes.
+#include <gtest/gtest.h>
+
+#include "unit/engine/simulation.h"
+
+namespace myelin {
+namespace {
+
+struct Recurrence {
+  const char* from;
+  const char* to;
+  const char* rule;
+  double weight;  // a power of two, so that sums are exact however they are grouped
+  const char* delay;
+};
+
+// Several bands, one of which has cells that take their input at once beside cells that take it a step later.
+std::string mixed_bands() {
+  const char* const drive = "i_offset = {uniform = [0, 1.2]}";
+  const char* const spread = "v = {uniform = [-65, -50]}";
+  return "step = 0.1\n" + module("m") + population("a", 5000, "IF_curr_exp", drive, spread) +
+         population("s", 20, "SpikeSourcePoisson", "rate = 300") +
+         population("b", 4100, "IF_curr_delta", drive, spread) + probe("m.a[4000:5000]") +
+         probe("m.b[0:1000]");
+}
+
+std::string as_list(const Recurrence& spec, const std::vector<Synapse>& synapses) {
+  std::string rows;
+  for (const auto [source, target, weight, delay] : synapses)
+    rows += fmt::format("[{}, {}, {}, {}],\n", source, target, weight, in_ms(delay, 10));
+  return listed(spec.from, spec.to, rows);
+}
+
+TEST(Rounds, OfRedrawnSynapsesGiveTheSpikesOfTheirListInSingleSteps) {
+  // It brings nothing, but lets no band go a step without the others.
+  const std::string meeting = listed("m.b", "m.b", "[0, 0, 0, 0.1]");
+  for (const Recurrence& spec : {
+           Recurrence{"m.s", "m", "{fixed_total = 60000}", 0.125, "{normal = [1.5, 0.75], min = 0.05}"},
+           {"m.s", "m.a", "{fixed_outdegree = 2000}", 0.25, "{uniform = [0.1, 0.3]}"},
+           {"m.s", "m.a[4500:4502]", "{fixed_outdegree = 4500}", 0x1p-10, "0.3"},  // sums that carry
+           {"m.a", "m", "{fixed_outdegree = 8}", 2, "{normal = [3, 1.5], min = 0.3}"},
+           {"m", "m.b[50:4000]", "{fixed_total = 40000}", -1, "{uniform = [1, 12]}"},
+       }) {
+    SCOPED_TRACE(spec.rule);
+    const Model drawn =
+        seeded(mixed_bands() + projection(spec.from, spec.to, spec.rule, spec.weight, spec.delay));
+    const Trace expected = simulate(mixed_bands() + as_list(spec, synapses_of(drawn)) + meeting, 30);
+    EXPECT_NE(expected.ticks.back().probes, simulate(mixed_bands(), 30).ticks.back().probes);
+    for (const unsigned threads : {1, 3}) {
+      Serial serial;
+      Threads parallel;
+      Lockstep run(drawn, {.threads = threads}, serial, parallel);
+      for (const TickOutput& tick : expected.ticks) {
+        if (run.tick() % 7 == 6) run.engine(0)->load(run.engine(0)->save({}));
+        run.step();
+        ASSERT_EQ(run.outputs()[0].fired, tick.fired) << run.tick();
+        ASSERT_TRUE(run.outputs()[0].probes == tick.probes) << run.tick();
+      }
+    }
+  }
+}
+
+TEST(Rounds, CountEachSynapseOfASpikeOnce) {
+  for (const char* rule : {"{fixed_outdegree = 30}", "{fixed_outdegree = 9000}", "{fixed_indegree = 1}"}) {
+    const Model model = seeded("step = 0.1\n" + module("m") + firing_at("s", "0.3, 1") +
+                               population("a", 5000, "IF_curr_exp") + integrator("b", 4100) +
+                               projection("m.s", "m", rule, 0.001, "{uniform = [0.2, 4]}"));
+    Serial serial;
+    Lockstep run(model, {.threads = 4}, serial, serial);
+    std::uint64_t events = 0;
+    for (; run.tick() < 7; events += run.outputs()[0].synaptic_events) run.step();
+    EXPECT_EQ(events, 2 * synapses_of(model).size()) << rule;
+  }
+}
+
+}  // namespace
+}  // namespace myelin
