@@ -14,7 +14,8 @@ Raising the limit was no cure, since parsed TOML takes up to 50 times the size o
 | `.npy` | users know it, and it names its type | its header is a Python literal, which we would parse ourselves |
 | Raw doubles | no parser; `tofile` writes them | the type is not stated |
 
-Raw doubles were chosen. The three likely slips are each refused by name: single precision by its size, integers because they read as subnormal numbers or NaN, and `.npy` by its ending.
+Raw doubles were chosen first, with a check for each likely slip. That was wrong: [some slips passed](bugs/arrays-of-another-number-type.md). The files are now `.npy`.
+Debian's xtensor has a reader, but it takes only a type that is known beforehand, reads the whole file, and allocates whatever the header claims. So the header is a short grammar for PEGTL, which parses cells' equations already.
 One file with a `range` for each array, and not a file for each, keeps a model of many small populations to one file. Up to 10,000 numbers stay in the text, where they can be read.
 Each number passes through the same `Field` as one in the text, so the two cannot be checked differently.
 

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any, BinaryIO
 
 import tomli_w
+from numpy.lib.format import write_array_header_1_0
 
 from . import _core
 from ._core import InputError
@@ -43,7 +44,7 @@ class Table(dict[str, Any]):
 
 
 class ModelFiles:
-    """NAME.toml, NAME-projection-N.csv for each listed projection, and NAME-arrays.f64 for many values."""
+    """NAME.toml, NAME-projection-N.csv for each listed projection, and NAME-arrays.npy for many values."""
 
     def __init__(self, root: Table, file: Path) -> None:
         self._root, self._file = root, file
@@ -72,7 +73,7 @@ class ModelFiles:
                         if name in self._lists:
                             _write_list(out, self._lists[name]["connect"])
                         else:
-                            out.writelines(each.numbers.data for each in self._arrays)
+                            self._write_arrays(out)
                 for name in names:
                     Path(scratch, name).replace(self._file.with_name(name))
         self._file.write_text("".join(self._texts), encoding="utf-8")
@@ -100,7 +101,11 @@ class ModelFiles:
         return table.blamed_for(cause)
 
     def _arrays_name(self) -> str:
-        return f"{self._prefix}arrays.f64"
+        return f"{self._prefix}arrays.npy"
+
+    def _write_arrays(self, out: BinaryIO) -> None:
+        write_array_header_1_0(out, {"descr": "<f8", "fortran_order": False, "shape": (self._numbers,)})
+        out.writelines(each.numbers.data for each in self._arrays)
 
     def _add(self, table: Table, path: list[str], index: int) -> None:
         inner = {key: value for key, value in table.items() if _is_tables(value)}

@@ -229,7 +229,7 @@ class Model:
         return len(self._tables["probe"]) - 1
 
     def save(self, path: str | os.PathLike[str]) -> Path:
-        """Writes NAME.toml, and beside it NAME-projection-N.csv and NAME-arrays.f64 where it needs them."""
+        """Writes NAME.toml, and beside it NAME-projection-N.csv and NAME-arrays.npy where it needs them."""
         self._files(Path(path)).write()
         return Path(path)
 

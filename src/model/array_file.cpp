@@ -1,9 +1,8 @@
 #include "model/array_file.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
-#include <cmath>
-#include <fstream>
+#include <algorithm>
 
 #include "base/errors.h"
 #include "model/wording.h"
@@ -11,19 +10,30 @@
 namespace myelin {
 namespace {
 
-constexpr const char* kHowToWriteArrays = R"(write it as array.astype("<f8").tofile(name) does)";
+auto naming_array_file(const Field& table, const auto& read) {
+  const std::filesystem::path path = table.at("file").path();
+  try {
+    return read(path);
+  } catch (const InputError& error) {
+    table.fail(fmt::format("the array file {} {}", in_quotes(table.at("file").text()), error.what()));
+  }
+}
 
 }  // namespace
 
-ArrayFile::ArrayFile(const Field& table) : table_(table) {
+ArrayFile::ArrayFile(const Field& table)
+    : table_(table), file_(naming_array_file(table, [](const auto& path) { return NpyFile(path); })) {
   table.allow_only({"file", "range"}, "key of an array file");
-  const std::filesystem::path path = table.at("file").path();
-  if (path.extension() == ".npy") fail(fmt::format("has NumPy's header: {}", kHowToWriteArrays));
-  std::error_code error;
-  const std::uintmax_t bytes = std::filesystem::file_size(path, error);
-  if (error) fail("cannot be read: " + error.message());
-  if (bytes % sizeof(double) != 0) fail(fmt::format("is not made of 8-byte numbers: {}", kHowToWriteArrays));
-  stop_ = bytes / sizeof(double);
+  const std::vector<std::size_t>& shape = file_.header().shape;
+  const bool of_pairs = table.label() == "spike_ticks";
+  if (of_pairs && shape.size() == 2 && shape[1] == 2) {
+    columns_ = 2;
+  } else if (std::ranges::count(shape, file_.size()) == 0) {
+    table.fail(fmt::format("{} must be {}, not one of shape ({})", table.label(),
+                           of_pairs ? "an array with a neuron and a tick in each row" : "a flat array",
+                           fmt::join(shape, ", ")));
+  }
+  stop_ = file_.size() / columns_;
   if (const auto range = table.find("range")) {
     const std::vector<Field> ends = range->items("[start, stop]", 2);
     start_ = ends[0].called("the start of range in this file").whole(0, stop_);
@@ -31,28 +41,32 @@ ArrayFile::ArrayFile(const Field& table) : table_(table) {
   }
 }
 
-void ArrayFile::fail(std::string_view cause) const {
-  table_.fail(fmt::format("the array file {} {}", in_quotes(table_.at("file").text()), cause));
+void ArrayFile::size_must_be(std::string_view wanted) const {
+  table_.fail(fmt::format("{} must be {}, not {} numbers", table_.label(), wanted, size()));
 }
 
-void ArrayFile::size_must_be(std::string_view wanted) const {
-  table_.fail(fmt::format("{} must be {}, not {} numbers of 8 bytes", table_.label(), wanted, size()));
+std::vector<double> ArrayFile::read_rows(std::size_t first, std::size_t count) const {
+  std::vector<double> numbers(count * columns_);
+  if (!file_.header().by_columns) {
+    file_.read(first * columns_, numbers);
+    return numbers;
+  }
+  std::vector<double> part(count);
+  for (std::size_t column = 0; column < columns_; ++column) {
+    file_.read(column * (file_.size() / columns_) + first, part);
+    for (std::size_t row = 0; row < count; ++row) numbers[row * columns_ + column] = part[row];
+  }
+  return numbers;
 }
 
 void ArrayFile::for_each(const std::function<void(std::size_t, const Field&)>& take) const {
-  constexpr std::size_t kNumbersAtOnce = 8192;
-  std::ifstream in(table_.at("file").path(), std::ios::binary);
-  in.seekg(start_ * sizeof(double));
+  constexpr std::size_t kRowsAtOnce = 8192;
   toml::value<double> number;
   const Field field(number, table_.label());
-  std::vector<double> block;
-  double largest = 0;
-  for (std::size_t index = 0; index < size();) {
-    block.resize(std::min(kNumbersAtOnce, size() - index));
-    if (!in.read(reinterpret_cast<char*>(block.data()), block.size() * sizeof(double)))
-      fail(in.eof() ? "was cut short" : "cannot be read: " + std::generic_category().message(errno));
-    for (const double value : block) {
-      largest = std::max(largest, std::abs(value));
+  std::size_t index = 0;
+  for (std::size_t row = start_; row < stop_; row += kRowsAtOnce) {
+    const auto read = [&](const auto&) { return read_rows(row, std::min(+kRowsAtOnce, stop_ - row)); };
+    for (const double value : naming_array_file(table_, read)) {
       try {
         number = value;
         take(index, field);
@@ -62,9 +76,6 @@ void ArrayFile::for_each(const std::function<void(std::size_t, const Field&)>& t
       ++index;
     }
   }
-  // The bytes of positive integers read as such numbers.
-  if (std::fpclassify(largest) == FP_SUBNORMAL)
-    fail(fmt::format("seems to hold integers: {}", kHowToWriteArrays));
 }
 
 void check_array_sizes(const std::vector<Field>& modules) {

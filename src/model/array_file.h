@@ -1,9 +1,9 @@
-// Numbers that a model keeps beside its TOML: { file = "v.f64" }, perhaps with range = [start, stop]. The
-// file is nothing but little-endian doubles.
+// Numbers that a model keeps beside its TOML: { file = "v.npy" }, perhaps with range = [start, stop].
 #pragma once
 
 #include <functional>
 
+#include "model/npy_file.h"
 #include "model/toml_field.h"
 
 namespace myelin {
@@ -13,17 +13,19 @@ class ArrayFile {
   static bool is_named_by(const Field& field) { return field.is_table() && field.find("file"); }
   explicit ArrayFile(const Field& table);
 
-  std::size_t size() const { return stop_ - start_; }
+  std::size_t size() const { return (stop_ - start_) * columns_; }
   // Fails with the wanted size, such as "3, one for each neuron".
   [[noreturn]] void size_must_be(std::string_view wanted) const;
   // Passes each number and its index, as if the model file held it. If it fails, the message has its place.
   void for_each(const std::function<void(std::size_t, const Field&)>& take) const;
 
  private:
-  [[noreturn]] void fail(std::string_view cause) const;
+  std::vector<double> read_rows(std::size_t first, std::size_t count) const;
 
   Field table_;
-  std::size_t start_ = 0;
+  NpyFile file_;
+  std::size_t columns_ = 1;
+  std::size_t start_ = 0;  // in rows
   std::size_t stop_ = 0;
 };
 

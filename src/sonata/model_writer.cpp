@@ -9,13 +9,14 @@
 #include "base/errors.h"
 #include "model/cells.h"
 #include "model/load.h"
+#include "model/npy_file.h"
 
 namespace myelin::sonata {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kArraysFile = "arrays.f64";
+constexpr const char* kArraysFile = "arrays.npy";
 
 class ModelWriter {
  public:
@@ -32,7 +33,11 @@ class ModelWriter {
 
   fs::path write() {
     add("the step", fmt::format("step = {}\n", in_ms(1, network_.steps)));
-    write_file(kArraysFile, [&](std::ostream& arrays) { add_modules(arrays); });
+    write_file(kArraysFile, [&](std::ostream& arrays) {
+      arrays << npy_header(0);
+      add_modules(arrays);
+      arrays.seekp(0) << npy_header(numbers_);
+    });
     for (const Clamp& clamp : network_.clamps) add_stimulus(clamp);
     for (const auto& [ends, edges] : network_.edges)
       add_projection(network_.cells[ends.first], network_.cells[ends.second], edges);

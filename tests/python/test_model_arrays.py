@@ -1,6 +1,7 @@
 """Values for each neuron go in binary, and a refusal names the script's call."""
 
 import inspect
+import io
 import re
 from pathlib import Path
 
@@ -34,7 +35,7 @@ def drawn_model():
 def test_arrays_in_binary_give_the_spikes_of_those_in_text(cli, monkeypatch):
     model = drawn_model()
     assert model.save("binary.toml").stat().st_size < 2000
-    assert Path("binary-arrays.f64").exists()
+    assert len(np.load("binary-arrays.npy")) > 4 * SIZE
     monkeypatch.setattr(_model_files, "_MOST_NUMBERS_IN_TEXT", 10**9)
     assert model.save("text.toml").stat().st_size > 10**6
     for name in ("binary", "text"):
@@ -90,7 +91,44 @@ def test_a_refusal_names_the_call(mistake, cause):
     lines, first = inspect.getsourcelines(caller)
     assert str(refusal.value).startswith(f"{__file__}:{first + len(lines) - 1}: ")
     assert str(refusal.value).endswith(lines[-1].strip())
-    assert not re.search("toml|csv|f64", str(refusal.value))
+    assert not re.search("toml|csv|npy", str(refusal.value))
+
+
+def saved(array, save=np.save):
+    save(file := io.BytesIO(), array)
+    return file.getvalue()
+
+
+def test_every_number_type_and_order_is_read_as_numpy_reads_it():
+    model, values = myelin.Model(), np.array([-70, -66, 3, 100])
+    module = model.module("m")
+    types = [order + kind for order in "<>" for kind in "f8 f4 i8 i4 i2 i1 u8 u4 u2 u1".split()]
+    arrays = [(abs(values) if "u" in each else values).astype(each) for each in types] + [values[:, None]]
+    for index, array in enumerate(arrays):
+        with open(f"{index}.npy", "wb") as file:
+            np.lib.format.write_array(file, array, version=(1 + index % 3, 0))
+        given = {"file": f"{Path.cwd()}/{index}.npy"}
+        params = {"v_rest": given, "v_thresh": 200}
+        model.probe(module.population(f"p{index}", 4, "IF_curr_exp", params=params, initial={"v": given}))
+    with myelin.connect(myelin.run(model, "run", 1, pace=False, threads=1, even=True)) as run:
+        (batch,) = run.probes()
+    np.testing.assert_allclose(
+        [each[0] for each in batch.values.values()], [each.ravel() for each in arrays], atol=1e-4
+    )
+
+
+@pytest.mark.parametrize("order", "CF")
+def test_spikes_may_be_rows_of_a_neuron_and_a_tick(order):
+    np.save("spikes.npy", np.array([[0, 1], [2, 3], [1, 4], [0, 7]], order=order))
+    model = myelin.Model()
+    given = {"file": f"{Path.cwd()}/spikes.npy", "range": [1, 4]}
+    model.module("m").population("p", 3, "SpikeSourceArray", params={"spike_ticks": given})
+    with myelin.connect(myelin.run(model, "run", 9, pace=False, threads=1, even=True)) as run:
+        spikes = [spike for batch in run.spikes() for spike in zip(batch.neuron, batch.tick)]
+    assert spikes == [(2, 3), (1, 4), (0, 7)]
+    np.save("spikes.npy", np.array([[0, 1, 2, 0], [1, 2, 0, 2]], order=order))
+    with pytest.raises(myelin.InputError, match=r"a tick in each row, not one of shape \(2, 4\)"):
+        myelin.check(model)
 
 
 @pytest.mark.parametrize(
@@ -98,17 +136,24 @@ def test_a_refusal_names_the_call(mistake, cause):
     [
         ('file = "none"', b"", '"none" cannot be read: No such file'),
         ('file = "."', b"", "cannot be read"),
-        ('file = "v.npy"', b"", "NumPy's header"),
-        ('file = "v"', b"1 2 3 4", "not made of 8-byte numbers"),
-        ('file = "v"', np.ones(4, np.float32), "an array of 4, .*not 2 numbers of 8 bytes"),
-        ('file = "v"', np.ones(4, np.int64), "seems to hold integers"),
-        ('file = "v", range = [1, 5]', np.ones(5, np.int64), "seems to hold integers"),
-        ('file = "v"', np.array([0, np.nan, 0, 0]), "finite number, not nan, at index 1"),
-        ('file = "v", range = [1, 5]', np.ones(4), "stop of range .* from 1 to 4"),
+        ('file = "v"', b"1 2 3 4\n", "not a .npy file"),
+        ('file = "v"', bytes(np.ones(8, np.float32)), "type of its numbers is unknown"),
+        ('file = "v"', saved(np.ones(4), np.savez), "is an archive"),
+        ('file = "v"', saved(np.ones(4))[:-1], "cut short"),
+        ('file = "v"', saved(np.ones(4))[:30], "cut short"),
+        ('file = "v"', saved(np.ones(4)) * 2, "goes on after its first array"),
+        ('file = "v"', saved(np.ones(4, complex)), 'type "<c16"'),
+        ('file = "v"', saved(np.ones(4, object)), r'type "\|O"'),
+        ('file = "v"', saved(np.ones(4, [("v", float)])), "named fields"),
+        ('file = "v"', saved(np.ones((2, 2))), r"flat array, not one of shape \(2, 2\)"),
+        ('file = "v"', saved(np.ones(8, np.float32)), "an array of 4, .*not 8 numbers"),
+        ('file = "v"', saved(np.array([0, np.nan, 0, 0])), "finite number, not nan, at index 1"),
+        ('file = "v", range = [1, 5]', saved(np.ones(4)), "stop of range .* from 1 to 4"),
     ],
+    ids=lambda value: "" if isinstance(value, bytes) else None,
 )
 def test_a_bad_array_file_is_refused(keys, content, cause):
-    Path("v").write_bytes(bytes(content))
+    Path("v").write_bytes(content)
     Path("m.toml").write_text(
         f'[[module]]\nname = "m"\n[[module.population]]\nname = "p"\nsize = 4\ncell = "IF_curr_exp"\n'
         f"initial = {{ v = {{ {keys} }} }}"
@@ -118,8 +163,7 @@ def test_a_bad_array_file_is_refused(keys, content, cause):
 
 
 def test_arrays_past_the_limit_are_refused_before_they_are_read():
-    with open("zeros", "wb") as file:
-        file.truncate(8 * 2**24)
+    np.lib.format.open_memmap("zeros", "w+", np.float64, (2**24,))
     model = myelin.Model()
     for name in "abcdefghi":
         model.module(name).population(

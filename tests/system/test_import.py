@@ -34,7 +34,7 @@ def rows_of(myelin, name):
 
 
 def array_of(myelin, table):
-    return np.fromfile(myelin.folder / "model" / table["file"])[slice(*table["range"])].tolist()
+    return np.load(myelin.folder / "model" / table["file"])[slice(*table["range"])].tolist()
 
 
 @pytest.mark.parametrize(
