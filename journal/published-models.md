@@ -29,8 +29,18 @@ the wiring, by 3 Hz over 40 seeds, so the reference became Brian2 on Myelin's ow
 | by distance, with glomeruli | 3.9 ± 3.6 | 11.8 ± 2.7 | 47.9 ± 0.9 | 20.0 ± 5.8 | 18.8 ± 7.7 |
 
 Random wiring is much shorter, but all Golgi cells then hear the same input and fire alike. Wiring by distance was chosen because it is nearer to the source and has no free number.
-Its interneurons are too fast on all three seeds, and the cause was not found. The 13% more granule spikes are part of it. The cells' intrinsic dynamics are not: without input they fire at
+Its interneurons are too fast on all three seeds, and the pathway at fault was not found. The 13% more granule spikes are part of it. The cells' intrinsic dynamics are not: without input they fire at
 12.79, 45.56 and 9.50 Hz, where the source's tests expect 12.8, 45.6 and 9.51.
+
+**The cell is not at fault.** The example's parameters, weights and delays were compared again with the source's configuration. Its three wirings then ran for 5 s in Brian2 2.9, in doubles and
+with Brian2's own noise. The cell there was written anew from the source's NESTML, with its order of clamping, integrating and holding.
+
+| Hz, on seeds 1, 2 and 3 | granule | Golgi | Purkinje | basket | stellate |
+|---|---|---|---|---|---|
+| Myelin | 3.9, 3.8, 3.8 | 11.8, 11.8, 11.7 | 47.9, 47.8, 47.8 | 20.0, 19.6, 19.5 | 18.8, 18.3, 18.3 |
+| Brian2 | 3.9, 3.7, 3.8 | 12.0, 12.0, 11.3 | 47.8, 47.7, 47.7 | 20.7, 19.2, 20.0 | 19.2, 18.0, 18.4 |
+
+The means agree within 2%, so what is left is the example's wiring.
 
 Most mean in-degrees come from the source's mean-field pipeline. That merges the two axons of a granule cell, and the two inhibitors of a Purkinje cell. Those were counted in a reconstruction
 from the source's configuration, the ascending axons at a tenth of the granule cells.

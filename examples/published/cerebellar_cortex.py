@@ -7,8 +7,9 @@ Source: the canonical circuit of github.com/dbbs-lab/cerebellar-models, in vitro
     Hz, mean ± sd of cells  granule     Golgi        Purkinje     basket       stellate
     published               3.4 ± 3.4   11 ± 5.4     47 ± 1.1     16 ± 7.7     13 ± 11
     this script             3.9 ± 3.6   11.8 ± 2.7   47.9 ± 0.9   20.0 ± 5.8   18.8 ± 7.7
+    its wiring in Brian2    3.9 ± 3.7   12.0 ± 2.8   47.8 ± 0.9   20.7 ± 5.8   19.2 ± 7.5
 
-Every mean is within the published spread, but the last two are 25% and 45% too high.
+Every mean is within the published spread, but with this wiring the last two are 25% and 45% too high.
 
 Departures: the cells, weights and delays are the source's, but the wiring is simpler. The source intersects
 reconstructed axons and dendrites. Here two cells touch within the distance that gives its mean in-degree.

@@ -102,7 +102,11 @@ def saved(array, save=np.save):
 def test_every_number_type_and_order_is_read_as_numpy_reads_it():
     model, values = myelin.Model(), np.array([-70, -66, 3, 100])
     module = model.module("m")
-    types = [order + kind for order in "<>" for kind in "f8 f4 i8 i4 i2 i1 u8 u4 u2 u1".split()]
+    types = [
+        order + kind
+        for order in "<>"
+        for kind in ["f8", "f4", "i8", "i4", "i2", "i1", "u8", "u4", "u2", "u1"]
+    ]
     arrays = [(abs(values) if "u" in each else values).astype(each) for each in types] + [values[:, None]]
     for index, array in enumerate(arrays):
         with open(f"{index}.npy", "wb") as file:
