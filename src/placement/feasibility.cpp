@@ -102,11 +102,13 @@ double stalled_share(const Arrangement& arrangement) {
 }
 
 Feasibility judge(const Arrangement& arrangement, double shared_cores) {
-  const Timing timing(arrangement, arrangement.problem().options.one_way_ms);
+  const std::vector<Pair>& homes = arrangement.homes();
+  const Arrangement leading(leading_side(arrangement.problem(), homes), homes, nodes_in(homes));
+  const Timing timing(leading, leading.problem().options.one_way_ms);
   std::vector<Limit> limits = {
       slowest_module(timing), whole_machine(arrangement, shared_cores), busiest_node(arrangement),
       limit_of(Limit::Kind::kLoop, critical_cycle(timing.vertices(), timing.hops()), timing),
-      tightest_path(arrangement.problem(), timing)};
+      tightest_path(leading.problem(), timing)};
   std::erase_if(limits, [](const Limit& limit) { return limit.where.empty(); });
   std::ranges::stable_sort(limits, std::greater(), &Limit::share);
   return {.limits = std::move(limits),

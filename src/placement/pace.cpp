@@ -99,11 +99,15 @@ Pace pace_near(const Timing& timing, double guess) {
   return pace;
 }
 
-double pace_of(Problem problem, const std::vector<Pair>& homes) {
+Problem leading_side(Problem problem, const std::vector<Pair>& homes) {
   std::vector<bool> first(problem.nodes.size());
   for (const Pair& pair : homes) first[pair[0]] = true;
   if (std::ranges::none_of(homes, [&](const Pair& pair) { return first[pair[1]]; })) problem.copies = 1;
-  const Arrangement arrangement(problem, homes, nodes_in(homes));
+  return problem;
+}
+
+double pace_of(const Problem& problem, const std::vector<Pair>& homes) {
+  const Arrangement arrangement(leading_side(problem, homes), homes, nodes_in(homes));
   return pace_of(Timing(arrangement, problem.options.one_way_ms)).share;
 }
 

@@ -21,9 +21,12 @@ Pace pace_of(const Timing& timing);
 // Several times quicker, and as good if the share is near `guess`.
 Pace pace_near(const Timing& timing, double guess);
 
-// The ms that a tick takes with each node in its heaviest phase. Both copies are heard, so if the first
-// holders are a whole brain on nodes of their own, it is theirs.
-double pace_of(Problem problem, const std::vector<Pair>& homes);
+// Both copies are heard. So if the first holders are a whole brain on nodes of their own, only their hops
+// count, and the second holders need only keep up with the work.
+Problem leading_side(Problem problem, const std::vector<Pair>& homes);
+
+// The ms that a tick of that side takes with each node in its heaviest phase.
+double pace_of(const Problem& problem, const std::vector<Pair>& homes);
 // The same for each phase of activity, were that to last.
 std::vector<double> pace_by_phase(const Problem& problem, const std::vector<Pair>& homes);
 // The longest of those, if all keep time. Otherwise the seconds that a paced run takes for one.

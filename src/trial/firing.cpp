@@ -7,6 +7,7 @@
 #include "trial/miniature.h"
 #include "trial/size.h"
 #include "trial/timeline.h"
+#include "trial/volleys.h"
 
 namespace myelin::trial {
 namespace {
@@ -20,6 +21,8 @@ constexpr double kMostBytes = 1.5e9;  // likewise
 // A longer trial counts as a larger model, up to this many times.
 constexpr double kUsualTicks = 1000;
 constexpr double kLongest = 8;
+
+constexpr double kFarSmaller = 0.25;  // the volleys of a larger miniature are much like the model's own
 
 // Shorter peaks are mostly absorbed by the lead, and in a miniature they are mostly chance.
 constexpr Tick kStretchTicks = 50;
@@ -107,6 +110,7 @@ Firing observe_firing(const Model& model, const Segments& segments, Parallel& pa
   windows.back().ticks += round_up(ticks, kStretchTicks) - ticks;
   Miniature small = shrink(model, segments, std::vector(model.modules.size(), scale));
   splice(small.model, windows);
+  if (scale < kFarSmaller) spread_volleys(small.model);
 
   Serial serial;
   Lockstep run(small.model, {.fails_unless_finite = false}, scale < 1 ? parallel : serial, serial);

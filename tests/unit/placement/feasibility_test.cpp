@@ -116,6 +116,22 @@ TEST(Feasibility, ManyTightLoopsAreSlowerThanOne) {
   EXPECT_GT(many - many_loops, one - one_loop + 0.07);
 }
 
+TEST(Feasibility, ASideOfDistantMachinesKeepsTimeByHearingTheOther) {
+  Model model = equal_modules(2, 100);
+  connect(model, 0, 1, 3);
+  connect(model, 1, 0, 3);
+  std::vector<NodeSpec> nodes = equal_nodes(5);
+  for (NodeSpec& node : nodes) node.conditions = {.round_trip_ms = 2, .tail_ms = 2};
+  nodes[2].conditions = nodes[3].conditions = {.round_trip_ms = 8, .tail_ms = 8};
+  const auto holds = [&](std::vector<Homes> homes) {
+    return assess(model, Wiring(model), assumed_costs(model), nodes, {std::move(homes)}, 2, 2).real_time();
+  };
+  EXPECT_TRUE(holds({{0, 2}, {1, 3}}));
+  nodes[1].conditions = nodes[2].conditions = nodes[3].conditions = {.round_trip_ms = 12, .tail_ms = 12};
+  nodes.resize(7, nodes[0]);
+  EXPECT_FALSE(holds({{0, 2}, {1, 3}}));
+}
+
 TEST(Feasibility, ALinkWithoutALoopHasOnlyTheLeadToSpare) {
   Model model = equal_modules(2, 100);
   connect(model, 1, 0, 2);
