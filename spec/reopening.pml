@@ -1,6 +1,7 @@
 /*
  * Reading an ended run with one member away, as docs/input-log.md has it. Whenever two members of the newest
  * log that answers say that the run has ended, it has taken no input since, even if one disk is old.
+ * The reader then gets every entry that any client got.
  *
  * There are four nodes, and a commit is one step that reaches two members or all three. A log is known by its
  * length. A founding, and a member that is given up, are the matter of founding.pml: here a former member is
@@ -12,6 +13,7 @@
 
 typedef Log {
   byte length, members, inputs;
+  byte recorded;            /* the entries that clients get */
   bit over;
   bit marked                /* by a founding of which it has no log */
 };
@@ -28,14 +30,19 @@ hidden byte i, newest, doubt;
 
 inline copy(to, from) {
   to.length = from.length; to.members = from.members; to.inputs = from.inputs; to.over = from.over;
-  to.marked = from.marked
+  to.marked = from.marked; to.recorded = from.recorded
 }
 
 #define may_commit (truth.length < ENTRIES && (chosen & ~truth.members) == 0 && size(chosen) >= 2)
 inline commit() {
   truth.length++;
+#ifdef UPKEEP_IS_GIVEN
+  truth.recorded = truth.length;
+#endif
   for (i : 0 .. 3) { if :: has(chosen, i) -> copy(node[i], truth) :: else fi }
 }
+
+inline record() { truth.recorded = (truth.over || reopening -> truth.recorded : truth.length + 1) }
 
 inline reopen() {
 #ifndef FORMER_MEMBERS_FORGOTTEN
@@ -54,7 +61,7 @@ inline reopen() {
 inline replace_member() {
   former = (truth.over -> former | truth.members & ~chosen : former);
   truth.members = chosen | 15 - truth.members;
-  commit()
+  record(); commit()
 }
 #ifdef CHANGE_WHILE_REOPENING
 #define may_replace true
@@ -73,7 +80,7 @@ inline read() {
     fi
   }
   assert(doubt || !node[newest].over || size(node[newest].members & chosen) < 2 ||
-         node[newest].inputs == truth.inputs)
+         (node[newest].inputs == truth.inputs && node[newest].recorded == truth.recorded))
 }
 
 #define step(guard, action) :: d_step { guard -> action; chosen = 0 }
@@ -93,10 +100,10 @@ end:
        select(chosen : 1 .. 15);
        if
        step(true, read())
-       step(may_commit && !truth.over && !reopening, truth.inputs++; commit())
-       step(may_commit && !truth.over, truth.over = 1; commit())
+       step(may_commit && !truth.over && !reopening, truth.inputs++; record(); commit())
+       step(may_commit && !truth.over, record(); truth.over = 1; commit())
        step(may_commit && truth.over, reopen())
-       step(may_commit && !truth.over && reopening && may_start, reopening = 0; commit())
+       step(may_commit && !truth.over && reopening && may_start, reopening = 0; record(); commit())
        step(may_commit && size(chosen) == 2 && may_replace, replace_member())
        fi
      }

@@ -88,12 +88,25 @@ Quorum ClusterView::quorum_without(std::span<const std::string> gone) const {
   return find_quorum(listed, folder_);
 }
 
+// The next leader makes it, unless the members have left the run for good or cannot write.
+bool ClusterView::awaits_second_copy(const Quorum& found) const {
+  if (!found.lone_entries) return false;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    const auto& status = nodes_[node].status;
+    if (!status || std::ranges::count(found.members, setup_.nodes[node].name) == 0) continue;
+    if (status->role == Role::kArchive && !status->awaits_order) return false;
+    if (!status->trouble.empty() && status->trouble != msg::kHearsNoLeader) return false;
+  }
+  return true;
+}
+
 // The nodes may show the whole log, and yet not give all of it.
 std::string ClusterView::reason_to_doubt() const {
   const Quorum found = quorum();
   if (!found.doubt.empty()) return found.doubt;
   if (found.entries > progress_.entries) return "a node once knew more of the input log than can be read now";
-  if (stored_ || leader_ != kNoNode || found.readable <= progress_.entries) return {};
+  if (stored_ || leader_ != kNoNode) return {};
+  if (found.readable <= progress_.entries && !awaits_second_copy(found)) return {};
   return fmt::format("the last entries on {} may have been committed, and it has not given them",
                      found.newest.node);
 }
@@ -112,7 +125,8 @@ std::string ClusterView::doubt(std::string_view stop_line) const {
 // No leader is there to commit them, so this reader takes them as the next leader will.
 void ClusterView::adopt_last_entries(Outbox& out) {
   const Quorum found = quorum();
-  const bool electing = std::ranges::count(replicas_, true, &ReplicaState::voting) >= 2;
+  const bool electing =
+      std::ranges::count(replicas_, true, &ReplicaState::voting) >= 2 || awaits_second_copy(found);
   if (leader_ != kNoNode || electing || !found.doubt.empty() || found.newest.state == nullptr ||
       found.readable <= progress_.entries || !out.every(kRoundPeriod, next_adoption_))
     return;

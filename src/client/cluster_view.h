@@ -116,6 +116,7 @@ class ClusterView {
   void check(const msg::Status& status) const;
   Founding kept_of(std::uint32_t generation) const;
   Quorum quorum_without(std::span<const std::string> gone) const;
+  bool awaits_second_copy(const Quorum& found) const;
   std::string reason_to_doubt() const;
   void adopt_last_entries(Outbox& out);
   msg::StatusRequest request(Outbox& out, bool with_health) const;

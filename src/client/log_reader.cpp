@@ -14,12 +14,16 @@ constexpr std::size_t kFewValues = 32;  // they take less room than their place 
 }  // namespace
 
 LogReader::LogReader(const RunFolder& folder, bool follow)
-    : reader_(folder, follow), stream_(reader_.open({kLogStream, 0, follow ? kNoEnd : progress().entries})) {}
+    : reader_(folder, follow),
+      stream_(reader_.open({kLogStream, 0, follow ? kNoEnd : progress().recorded()})) {}
 
-LogReader::LogReader(StreamReader reader, std::int64_t from)
-    : reader_(std::move(reader)),
-      stream_(reader_.open({kLogStream, from, progress().entries})),
-      position_(from) {}
+LogReader LogReader::with_upkeep(const RunFolder& folder) {
+  const StreamReader reader(folder);
+  return {reader, 0, reader.progress().entries};
+}
+
+LogReader::LogReader(StreamReader reader, std::int64_t from, std::int64_t to)
+    : reader_(std::move(reader)), stream_(reader_.open({kLogStream, from, to})), position_(from) {}
 
 std::optional<Entry> LogReader::next() {
   if (index_ == piece_.items.size()) {

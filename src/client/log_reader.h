@@ -9,12 +9,14 @@ namespace myelin {
 
 class LogReader {
  public:
-  // With `follow` it goes on until the run ends, and otherwise through progress().entries.
+  // With `follow` it goes on until the run ends, and otherwise through progress().recorded().
   LogReader(const RunFolder& folder, bool follow);
+  // Through progress().entries, for timings: the last save is published after the run's end.
+  static LogReader with_upkeep(const RunFolder& folder);
 
   // Another, which begins at this one's next entry and does not follow.
   LogReader branch() const { return branch_at(position_); }
-  LogReader branch_at(std::int64_t position) const { return {reader_, position}; }
+  LogReader branch_at(std::int64_t position) const { return {reader_, position, progress().recorded()}; }
 
   // As it was when the reader was made.
   const Progress& progress() const { return reader_.progress(); }
@@ -26,7 +28,7 @@ class LogReader {
   bool wait(Nanos timeout) { return index_ < piece_.items.size() || reader_.wait(stream_, timeout); }
 
  private:
-  LogReader(StreamReader reader, std::int64_t from);
+  LogReader(StreamReader reader, std::int64_t from, std::int64_t to);
 
   StreamReader reader_;
   StreamReader::Handle stream_;

@@ -52,7 +52,8 @@ std::optional<ItemRange> RecordStream::take() {
 std::int64_t RecordStream::limit() const {
   const Progress& progress = cluster_.progress();
   if (request_.stream != kLogStream) return std::max(progress.saved, limit_heard_);
-  return cluster_.stored() ? progress.entries : std::max(progress.entries, limit_heard_);
+  const std::int64_t entries = omits_upkeep() ? progress.recorded() : progress.entries;
+  return cluster_.stored() ? entries : std::max(entries, limit_heard_);
 }
 
 bool RecordStream::fetched_all() const {
@@ -63,7 +64,7 @@ bool RecordStream::fetched_all() const {
 SavedDigest RecordStream::known_limit() const {
   const Progress& progress = cluster_.progress();
   if (cluster_.leader() != kNoNode) return {};
-  if (request_.stream == kLogStream) return {progress.entries};
+  if (request_.stream == kLogStream) return {omits_upkeep() ? progress.recorded() : progress.entries};
   const auto has_digest = [&](const Progress& known) {
     return request_.stream < known.last_digests.size() &&
            known.last_digests[request_.stream].tick == progress.saved;
@@ -96,6 +97,7 @@ void RecordStream::accept(NodeId node, msg::Items items) {
 void RecordStream::receive(NodeId node, msg::Items items) {
   MYELIN_WELL_FORMED(items.from >= 0 && items.limit <= kMaxTick * 16);
   if (!error_.empty() || (request_.only != kNoNode && node != request_.only)) return;
+  if (omits_upkeep()) items.limit = std::min(items.limit, std::max(items.recorded, limit()));
   limit_heard_ = std::max(limit_heard_, items.limit);
   const std::int64_t step = positions_per_item(request_.stream);
   if (round_down(items.from, step) > next_) return;

@@ -48,6 +48,7 @@ class RecordStream {
 
  private:
   bool ended() const { return cluster_.ended() || cluster_.shelved(); }
+  bool omits_upkeep() const { return request_.stream == kLogStream && request_.to == kNoEnd; }
   bool has_answered(NodeId node) const { return lacking_.contains(node) || unread_.contains(node); }
   bool fetched_all() const;
   SavedDigest known_limit() const;

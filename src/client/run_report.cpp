@@ -115,7 +115,7 @@ void LoggedTiming::add(const Entry& entry) {
 
 Json run_report(const RunFolder& folder) {
   const Setup& setup = *folder.setup();
-  LogReader log(folder, false);
+  LogReader log = LogReader::with_upkeep(folder);
   LoggedTiming timing(setup);
   NodeLoads loads(setup);
   OverrunCauses causes(setup);

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "client/node_data.h"
+#include "consensus/kept_log.h"
 #include "control/quorum.h"
 #include "store/layout.h"
 
@@ -48,8 +49,30 @@ StoredDisks::StoredDisks(const RunFolder& folder) : disk_of_(folder.setup()->nod
     const NodeSpec& spec = folder.setup()->nodes[node];
     if (!spec.retired) nodes.push_back({spec.name, &found[node]});
   }
-  if (const std::int64_t readable = find_quorum(nodes, {}).readable; readable > run_->progress().entries)
-    run_.emplace(folder.setup(), disks, readable);
+  const Quorum quorum = find_quorum(nodes, {});
+  const bool copied = quorum.lone_entries && quorum.shown &&
+                      copy_log(folder, quorum.newest.state - found.data(), *quorum.newest.state);
+  if (copied || quorum.readable > run_->progress().entries)
+    run_.emplace(folder.setup(), disks, quorum.readable);
+}
+
+bool StoredDisks::copy_log(const RunFolder& folder, NodeId source, const ReplicaState& log) {
+  const RunId run = folder.setup()->id;
+  const auto disk = [&](NodeId node) -> Files& { return files(disk_of(node).value()); };
+  const auto file = if_readable([&] {
+    const auto [epoch, round, leader, incarnation, end] = log.position;
+    return committed_log_file(disk(source), layout::input_log(run), run,
+                              {{epoch, round, leader, incarnation}, end});
+  });
+  // The logs tell which is the newest only if none was written while they were read.
+  if (!file || folder.any_node_running() || folder.as_it_is_now().manifest().ports != folder.manifest().ports)
+    return false;
+  return std::ranges::any_of(run_->members(), [&](NodeId member) {
+    return member != source && disk_of(member) && if_readable([&] {
+             keep_log(disk(member), layout::input_log(run), run, *file);
+             return true;
+           });
+  });
 }
 
 std::vector<ReplicaState> StoredDisks::replicas() const {

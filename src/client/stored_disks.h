@@ -22,6 +22,9 @@ class StoredDisks {
   std::vector<ReplicaState> replicas() const;  // by node
 
  private:
+  // To a second member's disk, with its last entries committed. False if none can be written.
+  bool copy_log(const RunFolder& folder, NodeId source, const ReplicaState& log);
+
   std::vector<std::unique_ptr<Files>> files_;
   std::vector<std::optional<std::size_t>> disk_of_;
   std::optional<StoredRun> run_;

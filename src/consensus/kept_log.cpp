@@ -32,6 +32,16 @@ std::optional<Bytes> kept_log_file(Files& files, const std::string& folder, Dige
   return kept_file(log, *state);
 }
 
+std::optional<Bytes> committed_log_file(Files& files, const std::string& folder, Digest salt,
+                                        const consensus::Position& position) {
+  const LogFile log(folder, salt);
+  auto state = log.load(files).state;
+  if (!state || state->position() != position) return std::nullopt;
+  // Only the members that stay can commit a change of members.
+  state->commit = std::max(state->commit, state->end() - (state->stopped() ? 1 : 0));
+  return kept_file(log, *state);
+}
+
 void keep_log(Files& files, const std::string& folder, Digest salt, ByteView file) {
   const LogFile log(folder, salt);
   const auto kept = log.parse(file).state;

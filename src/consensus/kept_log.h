@@ -1,5 +1,5 @@
-// A log that is copied to a disk after its run has ended. It lies beside the member's own file, if there is
-// one, and counts in its place once it has committed more. All calls block, and throw RunError.
+// A log that is copied to a disk while its run is not going. It lies beside the member's own file, if there
+// is one, and counts in its place once it has committed more. All calls block, and throw RunError.
 #pragma once
 
 #include <optional>
@@ -12,6 +12,10 @@ namespace myelin {
 // Nothing unless the disk's log has that many committed entries.
 std::optional<Bytes> kept_log_file(Files& files, const std::string& folder, Digest salt,
                                    std::int64_t entries);
+// The disk's log with every entry committed, as the next leader would have it. It must be the newest of all
+// three members'. Nothing unless it is still at that position.
+std::optional<Bytes> committed_log_file(Files& files, const std::string& folder, Digest salt,
+                                        const consensus::Position& position);
 void keep_log(Files& files, const std::string& folder, Digest salt, ByteView file);
 
 // For entries that the disk has, and that the caller knows to be committed.

@@ -102,6 +102,11 @@ std::vector<SavedDigest> Ledger::last_digests() const {
 void Ledger::apply(const Entry& entry) {
   check_entry(setup_, entry);
   ++progress_.entries;
+  // A leader logs these only once all three members have synced the reopening.
+  const bool goes_on = std::holds_alternative<entry::Start>(entry) ||
+                       std::holds_alternative<entry::Seal>(entry) ||
+                       std::holds_alternative<entry::Save>(entry);
+  progress_.upkeep = (progress_.over() || progress_.reopening) && !goes_on ? progress_.upkeep + 1 : 0;
   std::visit([this](const auto& kind) { take(kind); }, entry);
   const bool all_sealed =
       std::ranges::all_of(progress_.sealed, [&](Tick mark) { return mark >= progress_.end; });

@@ -71,6 +71,8 @@ class QuorumCheck {
     result_.needed = result_.absent.empty() ? silent_ : result_.absent;
     result_.intact = count_members(&ReplicaState::intact);
     result_.readable = readable();
+    result_.lone_entries = std::cmp_equal(result_.intact, kMembers) && !over_ && newest().had_a_leader() &&
+                           newest().end() > std::max(result_.entries, on_two_disks());
     result_.doubt = doubt();
     result_.shown = result_.doubt.empty() && has_quorum();
     return std::move(result_);
@@ -179,23 +181,28 @@ class QuorumCheck {
            std::ranges::any_of(result_.members, lost);
   }
 
+  // Of the newest log's entries, under its ballot.
+  std::int64_t on_two_disks() const {
+    std::int64_t entries = -1;
+    for (const auto& [name, log] : nodes_) {
+      if (log != &newest() && log->has_log() && log->ballot() == newest().ballot())
+        entries = std::max(entries, log->end());
+    }
+    return entries;
+  }
+
   // Members store a commit mark after they have acted on it.
   std::int64_t readable() const {
     if (!logs_) return result_.entries;
     if (newest().is_first_seed() && (logs_->established() || may_have_lost_second_seed()))
       return std::max(result_.entries, newest().end());
-    std::int64_t on_two_disks = -1;
-    for (const auto& [name, log] : nodes_) {
-      if (log != &newest() && log->has_log() && log->ballot() == newest().ballot())
-        on_two_disks = std::max(on_two_disks, log->end());
-    }
     // An entry that only one of three members has was not committed, unless another has lost it.
     const bool none_lost = std::cmp_equal(result_.intact, kMembers) &&
-                           count_members(&ReplicaState::spoiled) == 0 && on_two_disks >= result_.entries;
+                           count_members(&ReplicaState::spoiled) == 0 && on_two_disks() >= result_.entries;
     // Only notes follow a run's end. A member that is away may return, and replace one that a single disk
     // has.
     const bool may_be_replaced = over_ && newest().over_at_end && !result_.absent.empty();
-    const std::int64_t limit = none_lost || may_be_replaced ? on_two_disks : INT64_MAX;
+    const std::int64_t limit = none_lost || may_be_replaced ? on_two_disks() : INT64_MAX;
     return std::max(result_.entries, std::min(newest().readable, limit));
   }
 

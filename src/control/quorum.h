@@ -36,6 +36,9 @@ struct Quorum {
   Tick saved = 0;
   // With the later entries of the newest log that may have been committed too. Readers get all of these.
   std::int64_t readable = 0;
+  // The run is not over, and only one of three undamaged logs has the last entries. Either they were never
+  // committed, or a disk was set back. A reader that has them copied first is right in both cases.
+  bool lone_entries = false;
 
   std::vector<std::string_view> absent;  // silent members, without which no command goes on
   std::vector<std::string_view> needed;  // those, or else all silent nodes

@@ -162,6 +162,9 @@ class Planner {
 
   // The newest log with the entries that make the change. The ledger takes them too.
   LogCopy next_log(LogCopy log, const Change& change, Intent intent, Ledger& ledger) const {
+    // Readers may have had the entries of a founding that died, and this one may die too.
+    if (quorum_.newest.state->is_first_seed() && quorum_.readable == log.position.end)
+      log.commit = quorum_.readable;
     log.predecessors = members_;
     log.members = change.members;
     // A retired member is on no machine. An ended run needs no leader, so its third seat may be on any.

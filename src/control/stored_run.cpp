@@ -196,6 +196,7 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request, std::size
   const std::int64_t limit = stream == kLogStream ? progress().entries : progress().saved;
   msg::Items answer{stream, from, {}, std::max(limit, known.tick), true};
   answer.generation = state_->setup->generation;
+  answer.recorded = progress().recorded();
   if (from < 0 || from >= answer.limit) return answer;
   if (stream != kLogStream && stream >= state_->digests.size()) return answer;
   const auto is_in_a_chunk = [&] {

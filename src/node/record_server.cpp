@@ -29,7 +29,8 @@ msg::Items RecordServer::empty_answer(const msg::Read& read) const {
           .from = read.from,
           .limit = std::max(of_log ? member_.entries() : progress.saved, read.known.tick),
           .over = progress.over() && (!of_log || member_.entries() == progress.entries),
-          .generation = context_.run->generation};
+          .generation = context_.run->generation,
+          .recorded = progress.recorded()};
 }
 
 bool RecordServer::answerable(const msg::Read& read) const {

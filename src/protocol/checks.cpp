@@ -273,6 +273,7 @@ void check_progress(const Setup& setup, const Progress& progress) {
   for (const std::int64_t count :
        {progress.entries, totals.wall, totals.overrun_ticks, totals.inputs_accepted, totals.inputs_late})
     MYELIN_WELL_FORMED(is_count(count));
+  MYELIN_WELL_FORMED(progress.upkeep >= 0 && progress.upkeep <= progress.entries);
 }
 
 void check_placement(const Setup& setup, const Placement& placement) {

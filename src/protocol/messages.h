@@ -184,7 +184,8 @@ struct Items {
   bool over = false;
   std::string error;  // why there are none, if its disk could not be read: it may have them all the same
   std::uint32_t generation = 0;  // of the sender's setup
-  MYELIN_FIELDS(stream, from, items, limit, over, error, generation)
+  std::int64_t recorded = 0;     // as in the sender's Progress
+  MYELIN_FIELDS(stream, from, items, limit, over, error, generation, recorded)
 };
 
 // --- Holders of one module, among themselves.

@@ -87,10 +87,15 @@ struct Progress {
   // Those of the input log that have lost their seats since the run ended. A resume needs them too.
   std::vector<NodeId> former_members;
   bool reopening = false;  // it has been over, and has not started again yet
+  // How many of the last entries follow the run's end, with no start, tick or input since.
+  std::int64_t upkeep = 0;
   MYELIN_FIELDS(entries, phase, clock, origin, hold, end, saved, sealed, lateness_us, totals, failure,
-                last_digests, former_members, reopening)
+                last_digests, former_members, reopening, upkeep)
 
   bool over() const { return phase == Phase::kFinished || phase == Phase::kFailed; }
+  // The entries that belong to the record. An ended run is read from any two members, and with one of their
+  // disks old, neither need have the upkeep.
+  std::int64_t recorded() const { return entries - upkeep; }
   // In lock-step: where the robot's last step ends.
   Tick stepped() const { return sealed.empty() ? end : std::min(end, std::ranges::min(sealed)); }
   Nanos start_of(Tick tick) const { return origin + tick * kTickLength; }

@@ -8,6 +8,7 @@ from pathlib import Path
 import myelin
 from bad_disks import flip, records
 from commands import ENDLESS, attempt, await_folder
+from harness import wait_until
 from small_models import rover_ring
 from stale_nodes import extend_and_lose, finished_at_1000
 from verdict import promise
@@ -35,7 +36,8 @@ def test_a_member_that_died_just_after_it_synced_a_reopening_shows_that_to_reade
         assert "--without n1" in read.stderr or read.stdout == digest
 
 
-def test_a_local_run_is_read_whole_though_one_logs_last_record_is_damaged(cli):
+def cut_power_before_any_mark(cli):
+    """Leaves a local run's last save on node0 and node1, as their last record. Gives its tick and both logs."""
     model = cli.write(rover_ring(2, 64, deadline=3, delay=8))
     cli.start("run", model, "--out", "run", "--ticks", ENDLESS, "--pace", "lockstep", "--threads", 1)
     await_folder(cli, "run")
@@ -50,10 +52,47 @@ def test_a_local_run_is_read_whole_though_one_logs_last_record_is_damaged(cli):
     for outcome in Path("run").glob("nodes/*/*/outcome"):
         outcome.unlink()
     mark = b"\xcd" + seen.to_bytes(2)
-    for log in Path("run").glob("nodes/node[01]/*/input-log/input.log"):
+    logs = sorted(Path("run").glob("nodes/node[01]/*/input-log/input.log"))
+    for log in logs:
         # Of the records that name the tick, the save is the longest.
         end = sum(max((len(record), at) for at, record in records(log) if mark in record))
         os.truncate(log, end)
-    flip(log, end - 1)
+    return seen, logs
+
+
+def test_a_local_run_is_read_whole_though_one_logs_last_record_is_damaged(cli):
+    seen, (_, log) = cut_power_before_any_mark(cli)
+    flip(log, log.stat().st_size - 1)
     with promise():
         assert len(cli.rows("run", "actuators")) == seen
+
+
+def test_a_save_that_is_left_on_one_disk_is_read_and_outlives_that_log_too(cli):
+    seen, (last, set_back) = cut_power_before_any_mark(cli)
+    at, record = records(set_back)[-2]
+    os.truncate(set_back, at + len(record))
+    with promise():
+        assert len(cli.rows("run", "actuators")) == seen
+        last.unlink()
+        assert len(cli.rows("run", "actuators")) == seen
+        cli("stop", "run")
+        assert len(cli.rows("run", "actuators")) == seen
+
+
+def test_an_ended_runs_events_are_the_same_from_an_old_disk_and_a_member_that_was_away(cli):
+    lab = finished_at_1000(cli, 3, homes=(0, 1))
+    lab.shut_down()
+    shutil.copytree(lab.data(0), "old")
+    lab.start()
+    wait_until(lambda: lab.has_three_voters("run"), "all members vote")
+    lab.kill(2)
+    for index in (0, 1):
+        log = lab.input_log(index)
+        wait_until(lambda log=log: b"n2 failed" in log.read_bytes(), "the failure is logged")
+    events = cli.export("run", "events")
+    lab.cut_power()
+    lab.lose_disk(0)
+    shutil.move("old", lab.data(0))
+    lab.start(0, 2)
+    with promise():
+        assert cli.export("run", "events") == events

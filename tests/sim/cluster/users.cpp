@@ -47,7 +47,7 @@ bool Reader::satisfied() const {
   return std::ranges::all_of(cursors_, [&](const Cursor& cursor) {
     const Progress& progress = cluster_.progress();
     return refusals_.contains(cursor.id) ||
-           cursor.next >= (cursor.id == kLogStream ? progress.entries : progress.saved);
+           cursor.next >= (cursor.id == kLogStream ? progress.recorded() : progress.saved);
   });
 }
 

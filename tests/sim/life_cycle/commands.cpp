@@ -50,22 +50,14 @@ std::vector<std::string> RunLife::given_up() {
   return {Site::name_of(victim_)};
 }
 
-// An ended run is read with a member away. What two members logged after the end may then be on no disk that
-// answers, but only if the other has lost it.
-std::int64_t RunLife::owed_entries(const Given& given) const {
-  const bool another_is_off = site_.off.size() > site_.off.count(victim_) || world_.now() < booting_until_;
-  return victim_ != kNoNode && another_is_off ? given.essential_entries() : given.entries();
-}
-
 RunLife::Exit RunLife::read(const Path& folder, Given& given, bool follow,
                             const Interruptions& interruptions) {
-  const auto command = [&, owed = given.saved(), all = given.entries(), of_an_end = owed_entries(given)] {
+  const auto command = [&, owed = given.saved(), entries = given.entries()] {
     const RunFolder run = RunFolder::open(folder);
     StreamReader reader(run, follow);
-    const std::int64_t entries = follow || reader.progress().over() ? of_an_end : all;
     for (ModuleId module = 0; module < run.setup()->model.part_count(); ++module)
       read_stream(reader, {module, 0, follow ? kNoEnd : reader.progress().saved}, given, owed);
-    read_stream(reader, {kLogStream, 0, follow ? kNoEnd : reader.progress().entries}, given, entries);
+    read_stream(reader, {kLogStream, 0, follow ? kNoEnd : reader.progress().recorded()}, given, entries);
   };
   return report(follow ? "following" : "reading", folder, terminal_.run(command, interruptions));
 }
@@ -113,7 +105,7 @@ RunLife::Exit RunLife::verify(const Path& folder, const Interruptions& interrupt
 void RunLife::gather(const Path& folder) {
   const Path out = new_path("gathered");
   const Tick owed = given_.saved();
-  const std::int64_t entries = owed_entries(given_);
+  const std::int64_t entries = given_.entries();
   if (!report("gather", folder, terminal_.run({"gather", folder, "--out", out}, any_interruption())).done())
     return;
   const Tick gathered = RunFolder::open(out).manifest().ordered_end();

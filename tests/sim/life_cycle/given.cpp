@@ -29,9 +29,6 @@ std::int64_t Given::see(StreamId stream, std::int64_t reached, const ItemRange& 
     at += step;
     if (stream != kLogStream || !is_new) continue;
     const Entry entry = decode_entry(item);
-    if (std::holds_alternative<entry::Save>(entry) || std::holds_alternative<entry::Seal>(entry) ||
-        std::holds_alternative<entry::Start>(entry))
-      essential_entries_ = std::max(essential_entries_, at);
     if (const auto* save = std::get_if<entry::Save>(&entry)) see_saved(save->to);
     if (const auto* seal = std::get_if<entry::Seal>(&entry)) {
       for (const Sample& sample : seal->accepted) logged_.insert(sample.tick);

@@ -19,8 +19,6 @@ class Given {
   void see_receipt(Tick tick) { accepted_.insert(tick); }
 
   Tick saved() const { return saved_; }
-  // Up to the last that has ticks or inputs, or lets the run take them.
-  std::int64_t essential_entries() const { return essential_entries_; }
   std::int64_t entries() const { return entries_; }
   // The entries that were given have every sample that was called accepted.
   void check_receipts() const;
@@ -34,7 +32,6 @@ class Given {
   std::map<std::pair<StreamId, Tick>, std::vector<NeuronId>> spikes_;
   Tick saved_ = 0;
   std::int64_t entries_ = 0;
-  std::int64_t essential_entries_ = 0;
   std::set<Tick> accepted_;
   std::set<Tick> logged_;
 };

@@ -36,7 +36,6 @@ void RunLife::turn_off(NodeId machine) {
 void RunLife::turn_on(NodeId machine) {
   if (site_.off.erase(machine) == 0) return;
   note("on", Site::name_of(machine));
-  booting_until_ = world_.now() + 100 * kMillisecond;
   site_.start(machine);
 }
 

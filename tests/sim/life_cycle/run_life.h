@@ -51,7 +51,6 @@ class RunLife {
   void fork(const Path& folder);
   void stop_forks();
   std::vector<std::string> given_up();
-  std::int64_t owed_entries(const Given& given) const;
 
   // mishaps.cpp
   void write_cluster_file();
@@ -98,8 +97,7 @@ class RunLife {
   std::vector<NodeId> retired_;
   std::map<NodeId, Disk> backups_;
   std::map<NodeId, std::string> printed_logs_;
-  Nanos booting_until_ = 0;  // the last machine that was turned on
-  bool calm_ = false;        // nothing more is switched off
+  bool calm_ = false;  // nothing more is switched off
 };
 
 }  // namespace myelin::sim

@@ -30,6 +30,21 @@ TEST_F(View, ArchivesAreBelievedOnceEveryoneHasHadASay) {
   EXPECT_TRUE(client.cluster().ended());
 }
 
+TEST_F(View, AnEntryOnOneOfThreeDisksIsLeftToTheNextLeader) {
+  progress.entries = 5;
+  const auto answer_after_a_restart = [&](NodeId node, std::int64_t entries) {
+    msg::Status restarted = status(Role::kWorker);
+    restarted.replica.voting = false;
+    restarted.replica.readable = std::get<4>(restarted.replica.position) = entries;
+    from(node, restarted);
+  };
+  for (const NodeId node : {0, 1, 2}) answer_after_a_restart(node, node == 0 ? 6 : 5);
+  pass(3 * kSecond);
+  EXPECT_FALSE(client.cluster().certain());
+  announce(32);
+  EXPECT_TRUE(client.cluster().certain());
+}
+
 TEST_F(View, ADeposedLeaderMovesNothingBack) {
   announce(32);
   const msg::Status old = status(Role::kLeader);

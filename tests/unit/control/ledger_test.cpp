@@ -36,6 +36,19 @@ TEST_F(LedgerTest, ALateSampleIsMarkedAndNeverFed) {
   EXPECT_EQ(std::tuple(progress.totals.inputs_accepted, progress.totals.inputs_late), std::tuple(1, 1));
 }
 
+TEST_F(LedgerTest, WhatFollowsTheEndJoinsTheRecordOnlyOnceTheRunGoesOn) {
+  apply({saved(0, 32), entry::Note{}, entry::Stop{}});
+  const std::int64_t end = progress.entries;
+  EXPECT_EQ(progress.recorded(), end);
+  apply({entry::Note{}, entry::Prepare{2, 1000}, entry::Stop{}, entry::Prepare{3, 1000}, entry::Note{}});
+  EXPECT_EQ(progress.recorded(), end);
+  Ledger restored(setup);
+  restored.restore(ledger.snapshot());
+  EXPECT_EQ(restored.progress().recorded(), end);
+  apply({entry::Start{0, 2000}, entry::Note{}});
+  EXPECT_EQ(progress.recorded(), end + 7);
+}
+
 TEST_F(LedgerTest, ChangesBringAnyPlacementThatIsNewEnoughUpToDate) {
   testing::LoneNode behind;
   const Placement& placement = behind.context.placement;

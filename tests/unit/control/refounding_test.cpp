@@ -86,6 +86,17 @@ TEST_F(FoundingAnew, TheLastTwoMachinesGetAModuleWhoseHoldersAreRetired) {
   EXPECT_THAT(resume.end.placement.staying(0), UnorderedElementsAre(0, 1));
 }
 
+TEST_F(FoundingAnew, WhatReadersGotOfAFoundingThatDiedStaysWhenTheNextOneDiesToo) {
+  const Refounding first = plan(Intent::kStop, {0, 1, 2});
+  auto seed = decode<LogCopy>(first.order.value().log);
+  const LogIndex end = std::exchange(seed.commit, first.committed);
+  give({first.order->roster, encode(seed)}, {0});
+  give({first.order->roster}, {1, 2});
+  EXPECT_EQ(plan(Intent::kStop, {0, 1, 2}).committed, first.committed);
+  world[1].files().remove_folder(layout::run_folder(setup.id));
+  EXPECT_EQ(plan(Intent::kStop, {0, 1, 2}).committed, end);
+}
+
 TEST_F(FoundingAnew, ANewMemberAnswersForItsSeedThoughNoCommandOpenedTheRun) {
   setup.nodes[2].retired = true;
   stop({0, 1, 3});
