@@ -22,6 +22,8 @@ the case analysis for a first seed beside a silent node, and going on past a mem
 
 ## What no rule gives
 
+The first three points were [mended later](what-readers-get.md).
+
 - Notes that are logged after the end are on two members. With one of them old and the other away, a reader lacks them. It has every tick and input.
 - An entry on one of three undamaged logs was either never committed, or lost by a disk that was set back by its last syncs only. Readers leave it out, and `resume` and `stop` adopt it. Giving it would make the record shorter when that one disk is lost.
 - With a member away, a last note that only one answering disk has, past its commit mark, may or may not be committed. Readers [leave it out](bugs/a-note-past-the-end-changes.md) until the member is back.
@@ -56,10 +58,6 @@ The rule left about as much code as it found. A search for fields, messages and 
 | 7000252 | with every machine back, `resume` calls a member silent whose setup is damaged |
 | 7005198 | with every machine back, no node gives a module's ticks. One machine was emptied and then retired, and two foundings were cut short |
 
-None is traced to its end. An earlier seed of the first kind had three entries on one disk, which a follower read and which were then lost with that disk.
-That is the second point under "What no rule gives", from its other side: whichever way readers guess about an entry on one disk, some history makes them wrong.
-
-An untried cure is to give a client an entry only once a commit mark past it is synced on two members. One of those marks survives any single disk, so readers would go by marks alone and guess nothing.
-It costs a second round of syncs before a save is visible.
+The first two rows are [traced and mended](what-readers-get.md). The cure that was first thought of, commit marks on two members, would not have done it.
 
 Plain `myelin_sim` failed none of 10,000 fresh seeds with the code of e5a91d6. They were 500 runs of 20, from random places between 10⁸ and 9.6 × 10⁹, so they had every kind of model.

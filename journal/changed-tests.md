@@ -91,3 +91,10 @@ Another model that wrote none of them read the later changes and the last review
 | The exact end of simulated runs with own cells | Yes: it touches only the new range of seeds |
 | `test_stops_in_lock_step` | Stricter: the robot dies without closing, and the outside `stop` alone must end the run |
 | `test_zones`, `test_log_outages`, `life_cycle_test` | Yes: only new tests, and braces |
+
+## For [what readers get](what-readers-get.md)
+
+| test | change |
+|---|---|
+| The judge of `myelin_sim --commands` | Stricter: the exemption for ended runs is gone, so every reader, `gather` and `verify` owes every entry that any client got. Its readers, like the product's, stop at the run's end |
+| Readers of the plain simulation | They are done at the record's end, and no longer wait for upkeep. The audit of the disks still reads every entry |
