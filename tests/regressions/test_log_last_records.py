@@ -37,7 +37,7 @@ def test_a_member_that_died_just_after_it_synced_a_reopening_shows_that_to_reade
 
 
 def cut_power_before_any_mark(cli):
-    """Leaves a local run's last save on node0 and node1, as their last record. Gives its tick and both logs."""
+    """Leaves a local run's last save on node0 and node1, as their last record. Gives it and both logs."""
     model = cli.write(rover_ring(2, 64, deadline=3, delay=8))
     cli.start("run", model, "--out", "run", "--ticks", ENDLESS, "--pace", "lockstep", "--threads", 1)
     await_folder(cli, "run")
