@@ -186,7 +186,8 @@ void Member::lead() {
   }
   // Earlier releases could commit a change without one member that stays, which may then lack it.
   if (log_.position() < Position{log_.epoch.agreed_in, log_.epoch.start}) return;
-  MYELIN_CHECK(won.ballot > promised_ && log_.end() >= log_.epoch.start);
+  if (log_.end() < log_.epoch.start) throw RunError(kCommitsAreLost);
+  MYELIN_CHECK(won.ballot > promised_);
   promised_ = won.ballot;
   log_.claim(won.ballot);
   accept_log(true);

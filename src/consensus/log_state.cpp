@@ -44,6 +44,7 @@ bool LogState::adopt(const Ballot& ballot, Suffix suffix) {
   if (same_leader && suffix.end() <= end()) return true;
   const LogIndex keep = same_leader ? end() : commit;
   if (suffix.from > keep && !suffix.snapshot) return false;
+  if (suffix.end() < keep) throw RunError(kCommitsAreLost);
   const LogIndex from = std::max(keep, suffix.from);
   if (suffix.from <= keep) suffix.snapshot.reset();
   overwrite(from, std::move(suffix));
@@ -52,7 +53,6 @@ bool LogState::adopt(const Ballot& ballot, Suffix suffix) {
 }
 
 void LogState::overwrite(LogIndex keep, Suffix suffix) {
-  // Fails if a leader lacks committed entries, which takes more lost disks than the log survives.
   MYELIN_CHECK(suffix.from <= keep && keep <= suffix.end());
   if (suffix.snapshot) {
     first_ = snapshot_next_ = commit = keep;

@@ -27,6 +27,11 @@ struct Marks {
   Position last_vote() const { return votes.empty() ? Position{} : votes.back(); }
 };
 
+// A member stops with this RunError when a leader's log lacks entries that it knows to be committed.
+inline constexpr const char* kCommitsAreLost =
+    "the members of the input log have lost entries that were committed, so more than one disk has been lost "
+    "or restored from a backup; this node stops rather than go on with another history of the run";
+
 // A copy shares the entries and the snapshot.
 class LogState : public Marks {
  public:

@@ -39,6 +39,19 @@ std::optional<Outcome> outcome_if_readable(Files& files, RunId run) {
   }
 }
 
+// The oldest generation whose ticks before `end` are this setup's too. If its own founding died, a reader
+// knows only that one.
+std::uint32_t oldest_sharing(const Setup& setup, Tick end) {
+  std::uint32_t generation = setup.generation;
+  for (std::size_t count = setup.foundings.size(); count > 0; --count) {
+    const Founding& founding = setup.foundings[count - 1];
+    // Earlier releases did not note where a generation began.
+    if (founding.generation != generation || founding.saved < end || founding.saved == kMaxTick) break;
+    generation = count > 1 ? setup.foundings[count - 2].generation : 0;
+  }
+  return generation;
+}
+
 // A run that was ended without its members has no entry that says so.
 auto age(const Progress& progress) { return std::pair(progress.entries, progress.over()); }
 
@@ -195,7 +208,7 @@ msg::Items StoredRun::read(std::size_t disk, const msg::Read& request, std::size
   const auto [stream, from, known, adopted] = request;
   const std::int64_t limit = stream == kLogStream ? progress().entries : progress().saved;
   msg::Items answer{stream, from, {}, std::max(limit, known.tick), true};
-  answer.generation = state_->setup->generation;
+  answer.generation = stream == kLogStream ? setup().generation : oldest_sharing(setup(), answer.limit);
   answer.recorded = progress().recorded();
   if (from < 0 || from >= answer.limit) return answer;
   if (stream != kLogStream && stream >= state_->digests.size()) return answer;

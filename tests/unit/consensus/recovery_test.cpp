@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/errors.h"
 #include "cluster.h"
 #include "consensus/kept_log.h"
 #include "consensus/log_copy.h"
@@ -72,6 +73,32 @@ TEST_F(Recovery, TwoLostDisksStopTheLog) {
   wipe(1);
   for (const NodeId node : {0, 1, 2}) start(node);
   EXPECT_FALSE(commits(1));
+}
+
+TEST_F(Recovery, TwoDisksFromBeforeAChangeOfMembersStopANodeWithTheReason) {
+  machine(2).lose_power();
+  const std::array images{machine(0).files().durable(), machine(1).files().durable()};
+  ASSERT_TRUE(commits(50));
+  replace_dead(2, 3);
+  ASSERT_TRUE(becomes_healthy());
+  finish_run();
+  // The new member keeps its epoch, which tells the others what they have lost.
+  const consensus::LogFile file(kFolder, kSalt);
+  file.replace(machine(3).files(), {{.epoch = file.load(machine(3).files()).state.value().epoch}});
+  for (const NodeId node : {0, 1}) machine(node).files() = images[node];
+  for (const NodeId node : {0, 1, 2}) start(node);
+  run_for(kSecond);
+  start(3);
+  EXPECT_THAT([&] { run_for(5 * kSecond); },
+              testing::ThrowsMessage<RunError>(HasSubstr("more than one disk")));
+}
+
+TEST(LogState, ALeaderThatLacksCommittedEntriesIsRefusedWithTheReason) {
+  consensus::LogState log;
+  log.add({1});
+  log.commit = 1;
+  EXPECT_THAT([&] { log.adopt({.round = 2}, {}); },
+              testing::ThrowsMessage<RunError>(HasSubstr("more than one disk")));
 }
 
 TEST_F(Recovery, AColdStartWithoutOneMachineNeedsTheOperatorsWord) {

@@ -14,6 +14,21 @@ namespace {
 
 constexpr consensus::Ballot kNewest{.round = 2};
 
+TEST(StoredRun, ADiskWithTheSetupOfAFoundingThatDiedStillGivesTheTicksFromBeforeIt) {
+  myelin::Setup setup = testing::example_setup();
+  const Founding shared{.generation = 3, .entries = 5, .saved = 32};
+  setup.generation = 7;
+  setup.foundings = {shared, {.generation = 7, .entries = 9, .saved = 96}};
+  const std::vector<Founding> readers{shared, {.generation = 8, .entries = 20, .saved = 128}};
+  sim::World world(1, 1);
+  const StoredRun stored(std::make_shared<myelin::Setup>(setup), {&world[0].files()});
+  const auto trusted = [&](Tick limit) {
+    return inherited(readers, stored.read(0, {.known = {limit}}).generation, 8).saved >= limit;
+  };
+  EXPECT_TRUE(trusted(96));
+  EXPECT_FALSE(trusted(128));
+}
+
 // The first member has compacted its log, and lost the chunk. The second has not compacted its own yet.
 class UnevenlyCompacted : public ::testing::Test {
  protected:
