@@ -49,7 +49,12 @@ class CheckOptions(MachineOptions, total=False):
     round_trip: float
 
 
-class RunOptions(MachineOptions, total=False):
+class LaunchOptions(MachineOptions, total=False):
+    wait: bool  # for a cluster's nodes, if other runs have them
+    name: str
+
+
+class RunOptions(LaunchOptions, total=False):
     pace: bool | Literal["lockstep"]
     lead: float
     seed: int
@@ -208,7 +213,7 @@ def run(model: Model | FilePath, out: FilePath, ticks: int, **options: Unpack[Ru
 
 
 def replay(
-    source: FilePath, out: FilePath, ticks: int | None = None, **options: Unpack[MachineOptions]
+    source: FilePath, out: FilePath, ticks: int | None = None, **options: Unpack[LaunchOptions]
 ) -> Path:
     """Runs the same model on the logged inputs, unpaced."""
     folder = Path(out).absolute()
@@ -216,7 +221,7 @@ def replay(
     return _to_its_end(Job(folder, ["replay", str(Path(source).absolute()), *flags]))
 
 
-def start_resume(run: FilePath, ticks: int | None = None, *, without: Nodes = ()) -> Job:
+def start_resume(run: FilePath, ticks: int | None = None, *, without: Nodes = (), wait: bool = False) -> Job:
     """Resumes a run, and returns as soon as a connection finds it going on."""
     folder = Path(run).absolute()
 
@@ -226,14 +231,15 @@ def start_resume(run: FilePath, ticks: int | None = None, *, without: Nodes = ()
         except (InputError, RunError):
             return False  # its nodes are starting, or the command will say what is wrong
 
-    flags = _flags({"ticks": ticks, "without": without})
+    flags = _flags({"ticks": ticks, "without": without, "wait": wait})
     return _once(ready, Job(folder, ["resume", str(folder), *flags]), pause=0.02)
 
 
-def resume(run: FilePath, ticks: int | None = None, *, without: Nodes = ()) -> Path:
+def resume(run: FilePath, ticks: int | None = None, *, without: Nodes = (), wait: bool = False) -> Path:
     """Goes on from the last saved tick, up to `ticks` in all. The nodes `without` are gone for good."""
     folder = Path(run).absolute()
-    return _to_its_end(Job(folder, ["resume", str(folder), *_flags({"ticks": ticks, "without": without})]))
+    flags = _flags({"ticks": ticks, "without": without, "wait": wait})
+    return _to_its_end(Job(folder, ["resume", str(folder), *flags]))
 
 
 def stop(run: FilePath, *, without: Nodes = ()) -> None:
@@ -316,7 +322,7 @@ def _flags(options: Mapping[str, object]) -> list[str]:
     for name, value in options.items():
         if value is None:
             continue
-        if name in ("rover", "even"):
+        if name in ("rover", "even", "wait"):
             flags += [f"--{name}"] if value else []
         elif name == "snapshot_at":
             flags += [f"--snapshot-at={tick}" for tick in np.ravel(np.asarray(value))]

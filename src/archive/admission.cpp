@@ -29,7 +29,7 @@ std::map<std::string, Admission> admissions(const std::vector<Disk>& disks,
                            return disk.open && std::ranges::count(quorum.members, disk.machine.name) > 0;
                          }) >= 2;
   std::map<std::string, Admission> found;
-  for (const auto& [machine, writable, open, inventory] : disks) {
+  for (const auto& [machine, writable, open, inventory, draining] : disks) {
     const ReplicaState& log = inventory.replica;
     const bool has_all = log.has_log() && log.epoch == quorum.epoch &&
                          (log.position == newest.position || log.commit >= newest.end());

@@ -11,6 +11,7 @@ struct Machine {
   std::string name;
   std::uint32_t number = 0;  // nodes with the same one fail together
   std::string zone;
+  bool retired = false;  // it has been drained, and taken out of the cluster file
 };
 
 // For the rest of the node, which may have the run's files open or in memory.
@@ -27,7 +28,7 @@ class Context {
 
   Host& host;
   const Peer self;
-  const std::vector<Machine> peers;
+  std::vector<Machine> peers;
   OpenRun open;
   Nanos now = 0;
   Nanos wake = kNever;

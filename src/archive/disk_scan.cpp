@@ -309,6 +309,7 @@ class DiskScan {
     found_.first_tick = setup.options.first_tick;
     found_.saved = progress.saved;
     found_.members = stored_->members();
+    found_.label = setup.label;
     for (const NodeSpec& node : setup.nodes) found_.nodes.push_back(node.name);
     for (ModuleId module = 0; module < setup.model.part_count(); ++module) {
       found_.list_pieces.push_back(list_pieces(setup, module));

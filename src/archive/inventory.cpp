@@ -32,7 +32,8 @@ bool Inventory::holds(const RepairUnit& unit) const {
   const auto reaches = [&](StreamId stream) { return holding(stream).reach >= unit.position; };
   switch (unit.kind) {
     case RepairUnit::Kind::kSetup:
-      return setup >= unit.position;
+      return setup > unit.position ||
+             (setup == unit.position && (nodes.empty() || nodes.size() >= unit.nodes));
     case RepairUnit::Kind::kOutcome:
       return outcome >= unit.position;
     case RepairUnit::Kind::kInputLog:

@@ -5,6 +5,7 @@
 
 #include "protocol/pages.h"
 #include "protocol/replica_state.h"
+#include "protocol/setup.h"
 
 namespace myelin::archive {
 
@@ -30,7 +31,8 @@ struct RepairUnit {
   Tick base = kMaxTick;           // of tails: they begin with a checkpoint no later than this
   bool scraps = false;            // a damaged copy of an immutable one, to mend another with
   Digest digest = 0;  // of a page, if a checkpoint has told it. It is the same unit with or without
-  MYELIN_FIELDS(kind, stream, position, modules, base, scraps, digest)
+  NodeId nodes = 0;   // of a setup: it has at least so many
+  MYELIN_FIELDS(kind, stream, position, modules, base, scraps, digest, nodes)
   auto identity() const { return std::tie(kind, stream, position, modules, base, scraps); }
   auto operator<=>(const RepairUnit& other) const { return identity() <=> other.identity(); }
   bool operator==(const RepairUnit& other) const { return identity() == other.identity(); }
@@ -111,9 +113,10 @@ struct Inventory {
   std::vector<NodeId> members;             // of the input log
   std::vector<std::string> modules;        // their names
   std::vector<std::uint32_t> list_pieces;  // by module
+  RunLabel label;
   MYELIN_FIELDS(bytes, module_log_bytes, setup, outcome, holdings, damaged, unread, problems, unread_segments,
                 input_log_unread, module_log_damaged, input_log_damaged, replica, entries, over, first_tick,
-                saved, nodes, holders, members, modules, list_pieces)
+                saved, nodes, holders, members, modules, list_pieces, label)
 
   const Holding& holding(StreamId stream) const;
   bool holds(const RepairUnit& unit) const;

@@ -42,7 +42,8 @@ struct Catalog {
   OpenRun open;
   bool writable = true;
   bool disk_hangs = false;  // only a client is answered then
-  MYELIN_FIELDS(version, contents, open, writable, disk_hangs)
+  bool draining = false;
+  MYELIN_FIELDS(version, contents, open, writable, disk_hangs, draining)
 };
 
 // The others are about the envelope's run.

@@ -180,9 +180,10 @@ class Assessor {
       if (disk->inventory.holds(unit)) having.push_back(disk);
       if (std::ranges::binary_search(disk->inventory.damaged, unit)) wanting.push_back(disk);
     }
+    const Disk* source = having.empty() ? nullptr : having[unit.stream % having.size()];
+    std::erase_if(having, [](const Disk* disk) { return disk->draining; });
     count_copies(unit, numbers_of(having));
-    if (having.empty()) return {};
-    const Disk* source = having[unit.stream % having.size()];
+    if (source == nullptr) return {};
     const auto add = [&](const Disk* target) {
       if (target == nullptr || !target->writable || std::ranges::count(having, target) > 0) return;
       having.push_back(target);
@@ -219,7 +220,8 @@ class Assessor {
     const auto merit = [&](const Disk& disk) {
       const std::vector<char> name(disk.machine.name.begin(), disk.machine.name.end());
       return std::tuple(domains_.lost_with(number_of(&disk), nodes) == 0,
-                        disk.inventory.holding(stream).has_anything(), hash(bytes_of(name), run_ + stream));
+                        disk.inventory.holding(stream).has_anything(), disk.inventory.bytes > 0,
+                        hash(bytes_of(name), run_ + stream));
     };
     const Disk* best = nullptr;
     for (const Disk& disk : disks_) {
@@ -284,7 +286,8 @@ class Assessor {
   const FailureDomains domains_ = domains_of(disks_);
   const Inventory& newest_;
   const bool member_retired_;
-  const RepairUnit setup_{Kind::kSetup, 0, newest_.setup};
+  const RepairUnit setup_{
+      .kind = Kind::kSetup, .position = newest_.setup, .nodes = static_cast<NodeId>(newest_.nodes.size())};
   std::map<std::string, const Disk*> by_name_;
   Disks involved_;
   std::set<const Disk*> described_;
@@ -297,7 +300,7 @@ void spare_other_generations(const std::vector<Disk>& disks, const std::vector<s
                              const Inventory& newest, Assessment& assessment) {
   const Quorum quorum = quorum_of(disks, silent);
   const bool may_have_died = quorum.newest.state == nullptr || quorum.newest.state->is_first_seed();
-  for (const auto& [machine, writable, open, disk] : disks) {
+  for (const auto& [machine, writable, open, disk, draining] : disks) {
     const ReplicaState& log = disk.replica;
     const bool older_log = log.has_log() && log.generation < quorum.generation;
     const bool earlier = older_log || may_have_missed_a_founding(disk, newest);
@@ -310,9 +313,9 @@ void spare_other_generations(const std::vector<Disk>& disks, const std::vector<s
 }
 
 bool any_member_retired(const std::vector<Disk>& disks, const std::vector<std::string>& silent) {
-  const auto name_of = [](const Disk& disk) { return disk.machine.name; };
   return std::ranges::any_of(quorum_of(disks, silent).members, [&](const std::string& name) {
-    return std::ranges::count(disks, name, name_of) + std::ranges::count(silent, name) == 0;
+    const auto stays = [&](const Disk& disk) { return disk.machine.name == name && !disk.draining; };
+    return std::ranges::none_of(disks, stays) && std::ranges::count(silent, name) == 0;
   });
 }
 

@@ -13,6 +13,7 @@ struct Disk {
   bool writable = true;
   bool open = false;  // the node takes part in the run
   Inventory inventory;
+  bool draining = false;  // its copies serve as sources, and do not count
 };
 
 struct Assessment {

@@ -24,10 +24,18 @@ const Listing* find(const Catalog& catalog, RunId run) {
 
 }  // namespace
 
-RepairCoordinator::RepairCoordinator(Context& context) : context_(context), by_name_(context.peers.size()) {
+RepairCoordinator::RepairCoordinator(Context& context) : context_(context) { start_over(); }
+
+void RepairCoordinator::start_over() {
+  calls_ = 0;
+  contacts_.clear();
+  review_.reset();
+  verdicts_.clear();
+  context_.wake = INT64_MIN;
+  by_name_.resize(context_.peers.size());
   std::iota(by_name_.begin(), by_name_.end(), 0);
-  std::ranges::sort(by_name_, {}, [&](Peer peer) -> const std::string& { return context.peers[peer].name; });
-  rank_ = std::ranges::find(by_name_, context.self) - by_name_.begin();
+  std::ranges::sort(by_name_, {}, [&](Peer peer) -> const std::string& { return context_.peers[peer].name; });
+  rank_ = std::ranges::find(by_name_, context_.self) - by_name_.begin();
 }
 
 bool RepairCoordinator::Contact::present() const { return unanswered <= kMostUnanswered; }
@@ -96,7 +104,8 @@ std::optional<Digest> RepairCoordinator::state_of(RunId run) const {
     const Listing* listing = find(catalog, run);
     const bool open = catalog.open.run == run;
     if (catalog.open.is_live(run) || (listing != nullptr && listing->inventory == 0)) return std::nullopt;
-    state.insert(state.end(), {listing != nullptr ? listing->inventory : 0, open, catalog.writable});
+    state.insert(state.end(),
+                 {listing != nullptr ? listing->inventory : 0, open, catalog.writable, catalog.draining});
   }
   return hash(bytes_of(state));
 }
@@ -130,12 +139,14 @@ void RepairCoordinator::conclude() {
   std::vector<std::pair<Disk, Bytes>> answers;
   for (auto& [peer, inventory] : review_->inventories) {
     const Catalog& catalog = *contacts_[peer].catalog;
-    answers.emplace_back(Disk{context_.peers[peer], catalog.writable, catalog.open.run == run},
-                         std::move(inventory));
+    answers.emplace_back(
+        Disk{context_.peers[peer], catalog.writable, catalog.open.run == run, {}, catalog.draining},
+        std::move(inventory));
   }
   std::vector<std::string> silent;
   for (Peer peer = 0; peer < contacts_.size(); ++peer) {
-    if (!review_->inventories.contains(peer)) silent.push_back(context_.peers[peer].name);
+    if (!review_->inventories.contains(peer) && !context_.peers[peer].retired)
+      silent.push_back(context_.peers[peer].name);
   }
   review_->until = kNever;
   context_.on_disk(

@@ -11,6 +11,8 @@ namespace myelin::archive {
 class RepairCoordinator {
  public:
   explicit RepairCoordinator(Context& context);
+  // The cluster's nodes have changed.
+  void start_over();
 
   // That node acts as a coordinator.
   void heard(Peer coordinator);

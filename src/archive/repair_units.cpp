@@ -79,7 +79,7 @@ void install_setup(Files& files, RunId run, ByteView file) {
   const Setup setup = read_setup_file(file);
   MYELIN_WELL_FORMED(setup.id == run);
   const auto old = if_readable([&] { return read_setup(files, run); });
-  if (old && old->generation >= setup.generation) return;
+  if (old && old->generation >= setup.generation) return extend_roster(files, run, msg::Roster::of(setup));
   if (old) {
     set_aside_what_was_given_up(files, *old, msg::Roster::of(setup));
     files.remove(layout::outcome(run));  // it may count entries that the new log does not have

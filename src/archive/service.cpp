@@ -20,6 +20,17 @@ void Service::receive(Peer from, RunId run, ByteView bytes) {
   handle(from, run, decode_message(bytes, is_client(from)));
 }
 
+void Service::add_peer(Machine peer) {
+  context_.peers.push_back(std::move(peer));
+  coordinator_.start_over();
+}
+
+void Service::set_retired(const std::string& name, bool retired) {
+  const auto peer = std::ranges::find(context_.peers, name, &Machine::name);
+  if (peer != context_.peers.end() && std::exchange(peer->retired, retired) != retired)
+    coordinator_.start_over();
+}
+
 void Service::handle(Peer from, RunId run, Message message) {
   MYELIN_WELL_FORMED(!is_client(from) || std::holds_alternative<CatalogRequest>(message) ||
                      std::holds_alternative<InventoryRequest>(message) ||
@@ -46,8 +57,9 @@ void Service::send_catalog(Peer to, const CatalogRequest& request) {
   if (!is_client(to)) coordinator_.heard(to);
   Catalog catalog{.version = index_.version(),
                   .open = context_.open,
-                  .writable = fetcher_.writable(),
-                  .disk_hangs = hangs};
+                  .writable = fetcher_.writable() && !draining_,
+                  .disk_hangs = hangs,
+                  .draining = draining_};
   if (request.known != catalog.version) catalog.contents = index_.contents();
   context_.send(to, 0, std::move(catalog));
 }

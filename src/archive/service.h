@@ -20,6 +20,10 @@ class Service {
   // Of the open run: the entries of its log, and whether this node has written all that it has.
   using Stage = std::pair<std::int64_t, bool>;
   Nanos poll(OpenRun open, Stage stage);
+  void add_peer(Machine peer);
+  void set_retired(const std::string& name, bool retired);
+  // The repair then copies from this disk, but neither to it nor counting it.
+  void set_draining(bool draining) { draining_ = draining; }
 
  private:
   void handle(Peer from, RunId run, Message message);
@@ -34,6 +38,7 @@ class Service {
   Fetcher fetcher_{context_, index_, hooks_};
   RepairCoordinator coordinator_{context_};
   Stage stage_;
+  bool draining_ = false;
   ForkServer forks_{context_};
   std::set<Peer> askers_;  // that wait for a look
 };

@@ -8,6 +8,8 @@
 #include "base/errors.h"
 #include "cli/stored_runs.h"
 #include "client/roll_call.h"
+#include "launch/added_nodes.h"
+#include "launch/drain.h"
 #include "launch/interrupts.h"
 #include "launch/launch_order.h"
 #include "launch/remote_nodes.h"
@@ -21,7 +23,9 @@ void fail_for_nodes(const std::vector<std::string>& failures) {
 
 void up(const ClusterFile& cluster) {
   catch_interrupts();
-  fail_for_nodes(start_nodes(cluster));
+  const std::vector<std::string> failures = start_nodes(cluster);
+  offer_added_nodes(cluster);
+  fail_for_nodes(failures);
 }
 
 void down(const ClusterFile& cluster) {
@@ -49,13 +53,27 @@ CLI::App& add_action(CLI::App& group, const char* name, const char* help,
   return command;
 }
 
+void add_drain(CLI::App& group) {
+  const auto name = std::make_shared<std::string>();
+  const auto undo = std::make_shared<bool>(false);
+  CLI::App& command =
+      add_action(group, "drain", "Hand all that a node holds over to others, so that it can go",
+                 [=](const ClusterFile& cluster) {
+                   catch_interrupts();
+                   *undo ? undo_drain(cluster, *name) : drain_node(cluster, *name);
+                 });
+  command.add_option("NAME", *name, "The node")->type_name("")->required();
+  command.add_flag("--undo", *undo, "Put a drained node back into service, as a restart does");
+}
+
 }  // namespace
 
 void add_cluster_command(CLI::App& app) {
   CLI::App& group =
-      *app.add_subcommand("cluster", "Start or stop a cluster's nodes, or list them or its runs");
+      *app.add_subcommand("cluster", "Start, drain or stop a cluster's nodes, or list them or its runs");
   group.require_subcommand(1);
-  add_action(group, "up", "Start the nodes that are not running, through the file's launch template", up);
+  add_action(group, "up", "Start the nodes that are not running, and offer newly listed ones to live runs",
+             up);
   add_action(group, "down", "Stop the nodes that were started in that way", down);
   add_action(group, "status", "Say which nodes answer", status);
   const auto json = std::make_shared<bool>(false);

@@ -74,8 +74,9 @@ void print_summary(const DemoOptions& options) {
 
 void run_demo(DemoOptions options) {
   const MachineOptions& machines = options.launch.machines;
-  const DemoBrain brain{options.neurons.value_or(demo_neurons_for(machines.nodes * local_threads(machines))),
-                        options.cut};
+  const DemoBrain brain{
+      options.neurons.value_or(demo_neurons_for(machines.local_nodes() * local_threads(machines))),
+      options.cut};
   const std::string text = options.learn ? learning_model(!options.cut) : demo_model(brain);
   if (options.print_model) {
     fmt::print("{}", text);
@@ -83,6 +84,7 @@ void run_demo(DemoOptions options) {
   }
   if (options.launch.out.empty()) options.launch.out = fresh_folder();
   options.launch.rover = true;
+  options.launch.model_name = "the demo";
   if (options.learn) {
     fmt::print(stderr, "The rover {}.",
                options.cut ? "drives with its reward cut" : "learns from its bumper to keep off the walls");

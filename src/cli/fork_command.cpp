@@ -156,6 +156,9 @@ void recompute(Parent& parent, const Model& model, const ForkArguments& argument
                         .first_tick = first,
                         .paced = false};
   options.without = arguments.options.without;
+  options.wait = arguments.options.wait;
+  options.name = arguments.options.name;
+  options.model_name = arguments.options.model_name;
   // A state fits only the parts that it was saved in.
   const Tick from = parent.seek_before(keeps_parts(model, options.machines) ? arguments.at : first);
   fmt::print(stderr, "recomputing ticks {} to {}; a run with --snapshot-at {} would spare that\n", from,
@@ -200,6 +203,7 @@ void fork_run(ForkArguments arguments) {
   if (parent->run().owns(options.out))
     throw InputError(options.out.string() + " is among the run's own files");
   options.first_tick = parent->run().setup()->options.first_tick;
+  options.model_name = parent->run().setup()->label.model;
   snapshot_blocks(options, arguments.at);  // refuses bad ones before any recomputing
   const std::string model_text = model_text_of(parent->run());
   Model model = model_for(*parent->run().setup(), options.machines);

@@ -1,6 +1,5 @@
 #include "cli/launch.h"
 
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <iostream>
@@ -9,6 +8,7 @@
 
 #include "base/errors.h"
 #include "base/text.h"
+#include "cli/cluster_share.h"
 #include "cli/own_files.h"
 #include "cli/planning.h"
 #include "client/archive_survey.h"
@@ -107,14 +107,51 @@ std::vector<NodeSpec> keep_answering_nodes(ClusterFile& cluster, const std::vect
   silent.insert(silent.end(), unfit.begin(), unfit.end());
   if (survey.machines_answering() < 3)
     throw RunError(fmt::format("a fork needs three machines; not answering: {}", fmt::join(silent, ", ")));
-  if (std::ranges::any_of(survey.runs(), [&](RunId run) { return survey.is_live(run); }))
-    throw RunError("another run is in progress on the cluster");
   std::vector<NodeSpec> spares;
   std::ranges::copy_if(cluster.nodes, std::back_inserter(spares), [&](const NodeSpec& node) {
     return !node.zone.empty() && !node.conditions.measured() && std::ranges::count(silent, node.name) > 0;
   });
   leave_out(cluster, silent);
   return spares;
+}
+
+void plan(Setup& setup, const Costs& costs, const ClusterFile& cluster, const LaunchOptions& options) {
+  setup.nodes = cluster.nodes;
+  Planning planning = plan_model(setup.model, costs, cluster, options.machines, setup.options.paced);
+  refuse_for(planning.shortage);
+  setup.plan = std::move(planning.plan);
+  setup.options.reserves = !options.no_reserves && needs_reserves(setup);
+}
+
+// Leaves only the run's nodes in `cluster`.
+std::unique_ptr<ClusterShare> plan_on_cluster(Setup& setup, ClusterFile& cluster,
+                                              const LaunchOptions& options) {
+  const bool is_fork = setup.options.forked_at.has_value();
+  // What not even all nodes can run is refused before any is started or waited for.
+  const auto try_all_nodes = [&](const Costs& costs) {
+    plan(setup, costs, cluster, options);
+    setup.model.parts.clear();
+  };
+  check_node_count(cluster, options.machines);
+  if (!is_fork && cluster.can_launch()) {
+    const bool all_answer = std::ranges::all_of(cluster.nodes, &Conditions::measured, &NodeSpec::conditions);
+    if (!all_answer) try_all_nodes(measure_model(setup.model, cluster));
+    start_absent_nodes(cluster);
+    if (!all_answer) cluster = choose_nodes(options.machines);
+  }
+  auto share = std::make_unique<ClusterShare>(cluster, setup);
+  if (is_fork) drop_pins_outside(share->answering(cluster, options), setup.model);
+  const Costs costs = measure_model(setup.model, cluster);
+  if (options.wait && share->has_rivals()) try_all_nodes(costs);
+  setup.allotment = share->take(cluster, setup.model, costs, options);
+  std::vector<NodeSpec> spares;
+  if (is_fork) {
+    spares = keep_answering_nodes(cluster, options.without);
+    drop_pins_outside(cluster.nodes, setup.model);
+  }
+  plan(setup, costs, cluster, options);
+  std::ranges::copy(spares, std::back_inserter(setup.nodes));
+  return share;
 }
 
 // Says which node's disk a failure came from.
@@ -159,7 +196,7 @@ RunManifest manifest_for(const Setup& setup, const LaunchOptions& options, const
                          const RunFolder* replayed) {
   RunManifest manifest{.local = options.machines.cluster.empty()};
   if (!manifest.local) manifest.key_file = cluster.key_file;
-  manifest.options[kStartedOption] = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr)));
+  manifest.options[kStartedOption] = setup.label.started;
   manifest.options[kEndOption] = std::to_string(setup.options.end);
   if (!manifest.local) manifest.options[kClusterOption] = cluster.file;
   if (options.rover) manifest.options[kRoverOption] = "on";
@@ -284,33 +321,28 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   const bool forks_on_cluster = lineage.forked_at && !options.machines.cluster.empty();
   if (!options.machines.cluster.empty() && !cluster.key.empty())
     tell_of_missed_ends(cluster.nodes, cluster.key);
-  std::vector<NodeSpec> spares;
-  if (forks_on_cluster) {
-    spares = keep_answering_nodes(cluster, options.without);
-    drop_pins_outside(cluster.nodes, model);
-  }
   Setup setup{.id = random_id(),
               .numerics = lineage.replayed ? lineage.replayed->setup()->numerics : lineage.numerics,
               .model = std::move(model),
               .nodes = cluster.nodes,
-              .lists_apart = true};
+              .lists_apart = true,
+              .label = label_for(options)};
   check_packed_size(setup);
   setup.model.seed = options.seed.value_or(setup.model.seed);
   setup.options = run_options(setup.model, options, lineage.replayed != nullptr);
   setup.options.forked_at = lineage.forked_at;
   setup.options.origin = lineage.replayed ? origin_of(lineage.replayed->setup()->options) : lineage.origin;
   setup.options.snapshots = snapshot_blocks(options, lineage.forked_at.value_or(options.first_tick));
-  const RunManifest manifest = manifest_for(setup, options, cluster, lineage.replayed);
-  const auto plan = [&] {
-    setup.model.parts.clear();
+  setup.model.parts.clear();
+  std::unique_ptr<ClusterShare> share;
+  if (options.machines.cluster.empty()) {
     refuse_for(certain_shortage(setup.model, options.machines));
-    Planning planning = plan_model(setup.model, cluster, options.machines, setup.options.paced);
-    refuse_for(planning.shortage);
-    setup.plan = std::move(planning.plan);
-    setup.options.reserves = !options.no_reserves && needs_reserves(setup);
-  };
-  plan();
-  std::ranges::copy(spares, std::back_inserter(setup.nodes));
+    plan(setup, measure_model(setup.model, cluster), cluster, options);
+  } else {
+    share = plan_on_cluster(setup, cluster, options);
+  }
+  setup.label = label_for(options);
+  const RunManifest manifest = manifest_for(setup, options, cluster, lineage.replayed);
 
   catch_interrupts();
   const bool existed = fs::exists(options.out);
@@ -326,14 +358,6 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
     inherit_on_cluster(lineage, setup, cluster);
   } else if (lineage.forked_at) {
     lineage.inherit(setup, local_disks(options.out, setup));
-  } else if (cluster.can_launch()) {
-    start_absent_nodes(cluster);
-    // Those that have only now started are surveyed too.
-    if (!std::ranges::all_of(cluster.nodes, &Conditions::measured, &NodeSpec::conditions)) {
-      cluster = choose_nodes(options.machines);
-      setup.nodes = cluster.nodes;
-      plan();
-    }
   }
   if (lineage.replayed != nullptr && !lineage.forked_at) inherit_drive(*lineage.replayed, setup, options.out);
   const Tick end = setup.options.end;
@@ -344,7 +368,10 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
     view.emplace(Address{kLoopback, 0}).serve(RunFolder::open(options.out));
     fmt::print(stderr, "watch it at {}\n", view->url());
   }
-  const bool complete = supervisor.run([&] { undo.keep = true; });
+  const bool complete = supervisor.run([&] {
+    undo.keep = true;
+    share.reset();
+  });
   if (undo.keep && !options.snapshots.empty() && RunFolder::holds_run(options.out))
     secure_snapshots(RunFolder::open(options.out));
   return complete;

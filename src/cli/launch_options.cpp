@@ -18,6 +18,7 @@ namespace myelin {
 namespace {
 
 constexpr unsigned kMaxLocalNodes = 256;
+constexpr std::size_t kMaxNameBytes = 200;
 constexpr double kMaxMilliseconds = static_cast<double>(kMaxOptionTime) / kMillisecond;
 
 Nanos parse_milliseconds(const std::string& option, std::string_view text) {
@@ -41,13 +42,17 @@ CLI::Option* add_ticks_option(CLI::App& command, std::optional<Tick>& ticks, con
   return add_number(command, "--ticks", ticks, Tick{1}, kMaxTick, help);
 }
 
+void add_wait_option(CLI::App& command, bool& wait) {
+  command.add_flag("--wait", wait,
+                   "Wait for a cluster's nodes if other runs have them; first come, first served");
+}
+
 void add_machine_options(CLI::App& command, MachineOptions& options) {
-  CLI::Option* nodes = add_number(command, "--nodes", options.nodes, 3U, kMaxLocalNodes,
-                                  "Local node processes, each counting as a machine (default and least: 3)");
+  add_number(command, "--nodes", options.nodes, 3U, kMaxNodes,
+             "Local node processes (default and least: 3), or how many of a cluster's nodes to take");
   command.add_option("--cluster", options.cluster, "Use the nodes of this cluster file")
       ->type_name("FILE")
-      ->check(CLI::ExistingPath.description(""))
-      ->excludes(nodes);
+      ->check(CLI::ExistingPath.description(""));
   add_threads_option(command, options.threads);
   add_number(command, "--copies", options.copies, 1U, 2U, "Computing copies of each module (default: 2)")
       ->type_name("1|2");
@@ -59,7 +64,7 @@ void add_machine_options(CLI::App& command, MachineOptions& options) {
       ->delimiter(',')
       ->allow_extra_args(false);
   add_number(command, "--compute-nodes", options.compute_nodes, 2U, unsigned{kNoNode},
-             "Compute on at most this many nodes, the best ones, and keep the rest as spares");
+             "Compute on at most this many nodes, the best ones, and keep the run's others as spares");
   const auto store_delay = [&options](const std::string& text) {
     const std::size_t plus = text.find('+');
     options.link_delay = parse_milliseconds("--link-delay", text.substr(0, plus));
@@ -79,6 +84,13 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
   command.add_option("--out", options.out, "The run's folder, which must be new or empty")->type_name("RUN");
   add_ticks_option(command, options.ticks, "How many ticks of 1 ms to run");
   add_machine_options(command, options.machines);
+  add_wait_option(command, options.wait);
+  const auto store_name = [&options](const std::string& text) {
+    if (text.size() > kMaxNameBytes) throw InputError(past_limit(kMaxNameBytes, "bytes in a --name"));
+    options.name = text;
+  };
+  command.add_option_function<std::string>("--name", store_name, "What `cluster runs` calls the run")
+      ->type_name("TEXT");
   const auto store_pace = [&options](const std::string& text) {
     options.paced = text == "on";
     options.lockstep = text == "lockstep";
@@ -127,13 +139,16 @@ PlanOptions plan_options(const MachineOptions& options, const std::vector<NodeSp
 
 unsigned local_threads(const MachineOptions& options) {
   return options.threads != 0 ? options.threads
-                              : default_threads(options.cluster.empty() ? options.nodes : 1);
+                              : default_threads(options.cluster.empty() ? options.local_nodes() : 1);
 }
 
 ClusterFile choose_nodes(const MachineOptions& options) {
   ClusterFile cluster;
   if (options.cluster.empty()) {
-    for (unsigned node = 0; node < options.nodes; ++node) {
+    if (options.local_nodes() > kMaxLocalNodes)
+      throw InputError(fmt::format("--nodes must be from 3 to {} without --cluster, not {}", kMaxLocalNodes,
+                                   *options.nodes));
+    for (unsigned node = 0; node < options.local_nodes(); ++node) {
       cluster.nodes.push_back(
           {.name = fmt::format("node{}", node), .host = kLoopback, .threads = 0, .machine = node});
     }

@@ -14,7 +14,7 @@ namespace myelin {
 
 // Where a model runs.
 struct MachineOptions {
-  unsigned nodes = 3;             // local processes, unless there is a cluster file
+  std::optional<unsigned> nodes;  // local processes, or so many of a cluster's
   std::filesystem::path cluster;  // the cluster file
   unsigned threads = 0;           // of each node; 0: the cluster file's, or a share of this machine's cores
   unsigned copies = 2;
@@ -27,6 +27,7 @@ struct MachineOptions {
   Nanos link_jitter = 0;
   double link_loss_percent = 0;
 
+  unsigned local_nodes() const { return nodes.value_or(3); }
   // What those add to the way from one usual node to another.
   Nanos added_delay() const;
 };
@@ -47,6 +48,9 @@ struct LaunchOptions {
   bool view = false;                 // serves the view for as long as the command runs
   bool json = false;                 // of `check`
   std::vector<std::string> without;  // of `resume` and `stop`
+  bool wait = false;                 // for a cluster's nodes
+  std::string name;                  // both for the run's label
+  std::string model_name;
 };
 
 // Both bind to `options`, which must outlive the parse. Neither makes an option required: for that, call
@@ -57,6 +61,7 @@ void add_launch_options(CLI::App& command, LaunchOptions& options);  // includes
 // Single ones, for commands without the others.
 CLI::Option* add_threads_option(CLI::App& command, unsigned& threads);
 CLI::Option* add_ticks_option(CLI::App& command, std::optional<Tick>& ticks, const std::string& help);
+void add_wait_option(CLI::App& command, bool& wait);
 
 // What `check` alone has.
 void add_round_trip_option(CLI::App& command, MachineOptions& options);

@@ -14,7 +14,7 @@ namespace myelin {
 namespace {
 
 std::string local_shortage(const Model& model, double bytes_of_copy, const MachineOptions& machines) {
-  const double needed = machines.nodes * model_bytes(model) + machines.copies * bytes_of_copy;
+  const double needed = machines.local_nodes() * model_bytes(model) + machines.copies * bytes_of_copy;
   if (needed <= memory_limit()) return "";
   return fmt::format(
       "the model needs about {:.1f} GB of memory, and this machine has {:.1f} GB: use {}--cluster",
@@ -44,12 +44,17 @@ std::string certain_shortage(const Model& model, const MachineOptions& machines)
   return local_shortage(model, bytes, machines);
 }
 
-Planning plan_model(Model& model, const ClusterFile& cluster, const MachineOptions& machines, bool paced) {
-  const PlanOptions options = plan_options(machines, cluster.nodes);
+Costs measure_model(Model& model, const ClusterFile& cluster) {
   // Forks that differ only in their noise share one trial.
   std::vector<Reseeding> reseedings = std::exchange(model.reseedings, {});
-  const Costs costs = model_costs(model, cluster.usual_speed);
+  Costs costs = model_costs(model, cluster.usual_speed);
   model.reseedings = std::move(reseedings);
+  return costs;
+}
+
+Planning plan_model(Model& model, const Costs& costs, const ClusterFile& cluster,
+                    const MachineOptions& machines, bool paced) {
+  const PlanOptions options = plan_options(machines, cluster.nodes);
   const bool local = machines.cluster.empty();
   const double shared_cores = local ? usable_cores() : 0.0;
   Splitting splitting =

@@ -16,7 +16,11 @@ struct Planning {
 // The same for local nodes, from the sizes alone: a model that cannot possibly fit needs no trial.
 std::string certain_shortage(const Model& model, const MachineOptions& machines);
 
-// Measures a model of whole modules, gives it its parts, and places them. Throws InputError.
-Planning plan_model(Model& model, const ClusterFile& cluster, const MachineOptions& machines, bool paced);
+// Of a model of whole modules, on the cluster's usual node. The model is left as it was.
+Costs measure_model(Model& model, const ClusterFile& cluster);
+
+// Gives that model its parts, and places them. Throws InputError.
+Planning plan_model(Model& model, const Costs& costs, const ClusterFile& cluster,
+                    const MachineOptions& machines, bool paced);
 
 }  // namespace myelin

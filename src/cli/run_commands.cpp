@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "cli/check_json.h"
 #include "cli/check_report.h"
+#include "cli/cluster_share.h"
 #include "cli/launch.h"
 #include "cli/reading_options.h"
 #include "cli/run_id.h"
@@ -22,6 +23,7 @@
 #include "launch/lost_folder.h"
 #include "launch/mending.h"
 #include "launch/missed_ends.h"
+#include "launch/nodes_to_resume.h"
 #include "launch/received_folder.h"
 #include "launch/run_log.h"
 #include "launch/supervisor.h"
@@ -64,8 +66,9 @@ void check(Arguments& arguments) {
   const MachineOptions& machines = arguments.options.machines;
   Setup setup{.model = load_model(arguments.subject)};
   check_packed_size(setup);
-  const ClusterFile cluster = choose_nodes(machines);
-  Planning planning = plan_model(setup.model, cluster, machines, true);
+  ClusterFile cluster = choose_nodes(machines);
+  if (!machines.cluster.empty() && machines.nodes) keep_best_nodes(cluster, setup.model, machines);
+  Planning planning = plan_model(setup.model, measure_model(setup.model, cluster), cluster, machines, true);
   const Checked checked(setup.model, cluster.nodes, machines.copies, std::move(planning),
                         round_trip_of(machines, cluster));
   arguments.options.json ? print_json(check_json(checked)) : print_check(checked, std::cout);
@@ -73,6 +76,7 @@ void check(Arguments& arguments) {
 
 void run(Arguments& arguments) {
   const std::string text = read_toml_text(arguments.subject);
+  arguments.options.model_name = arguments.subject.filename();
   exit_unless(launch(parse_model(text, arguments.subject), text, arguments.options));
 }
 
@@ -93,6 +97,7 @@ void replay(Arguments& arguments) {
   start_nodes_for(source, options.machines);
   const Progress progress = progress_of_source(source);
   options.paced = false;
+  options.model_name = setup.label.model;
   if (options.machines.copies == 0) options.machines.copies = setup.options.copies;
   options.first_tick = setup.options.first_tick;
   options.ticks = options.ticks.value_or(progress.saved - options.first_tick);
@@ -104,13 +109,14 @@ void replay(Arguments& arguments) {
   exit_unless(launch(std::move(model), model_text_of(source), options, {.replayed = &source}));
 }
 
-bool supervise_resumed(RunFolder& folder, const CallOffWatch& stops, const GoneNodes& gone, Tick end) {
+bool supervise_resumed(RunFolder& folder, const CallOffWatch& stops, const GoneNodes& gone, Tick end,
+                       std::unique_ptr<NodeQueue>& held) {
   for (Supervisor::Attempt attempt{gone};;) {
     try {
       Supervisor supervisor(folder.as_it_is_now(), Supervisor::Mode::kResume, end);
       supervisor.heed(stops);
       supervisor.follow_on(attempt);
-      return supervisor.run();
+      return supervisor.run([&] { held.reset(); });
     } catch (const NeedsFounding& reason) {
       std::cerr << reason.what() << '\n';
       folder = folder.as_it_is_now();
@@ -164,10 +170,14 @@ void resume(Arguments& arguments) {
   catch_interrupts();
   const RunClaim claim(folder.path());
   start_nodes_again(folder);
-  if (!folder.manifest().local) tell_of_missed_ends(setup.nodes, read_key(folder.key_file()));
+  std::unique_ptr<NodeQueue> held;
+  if (!folder.manifest().local) {
+    tell_of_missed_ends(setup.nodes, read_key(folder.key_file()));
+    held = take_nodes_to_resume(folder, arguments.options.without, arguments.options.wait);
+  }
   fit_to_nodes(folder, arguments.options.without, end);
   const auto go_on = [&] {
-    const bool complete = supervise_resumed(folder, stops, arguments.options.without, end);
+    const bool complete = supervise_resumed(folder, stops, arguments.options.without, end, held);
     if (!complete && RunFolder::holds_run(folder.path())) secure_snapshots(folder);
     exit_unless(complete);
   };
@@ -239,6 +249,7 @@ void add_replay_command(CLI::App& app) {
 void add_resume_command(CLI::App& app) {
   const auto add_options = [](CLI::App& command, LaunchOptions& options) {
     add_ticks_option(command, options.ticks, "How many ticks in all (default: as last asked for)");
+    add_wait_option(command, options.wait);
     add_without_option(command, options.without);
   };
   add_command(app, "resume", "RUN", "Go on from the last saved tick", add_options, resume);

@@ -8,6 +8,7 @@
 #include "cli/reading_options.h"
 #include "client/archive_survey.h"
 #include "client/key_file.h"
+#include "launch/node_queue.h"
 #include "store/layout.h"
 
 namespace myelin {
@@ -20,10 +21,16 @@ struct Row {
   Tick ticks = 0;
   std::int64_t bytes = 0;
   archive::Assessment assessment;
+  RunLabel label;
+  std::vector<std::string> nodes;  // that it keeps from others, or else that hold it
+  msg::Occupant::Kind standing = msg::Occupant::Kind::kNone;
 
   // Its holders then store no digests, so one disk alone cannot show that its newest ticks are the saved
   // ones.
-  bool keeps_cluster() const { return live || assessment.unfinished; }
+  bool keeps_cluster() const { return live || assessment.unfinished || queued(); }
+  bool queued() const {
+    return standing == msg::Occupant::Kind::kWaiting || standing == msg::Occupant::Kind::kStarting;
+  }
 };
 
 Row examine(ArchiveSurvey& survey, RunId run, bool afresh) {
@@ -32,13 +39,57 @@ Row examine(ArchiveSurvey& survey, RunId run, bool afresh) {
   for (const archive::Disk& disk : disks) row.bytes += disk.inventory.bytes;
   if (const archive::Inventory* newest = archive::newest_of(disks)) {
     row.over = newest->over;
+    row.label = newest->label;
     row.ticks = newest->saved - newest->first_tick;
   }
+  row.nodes = survey.holders(run);
   return row;
+}
+
+// The runs that have nodes or wait for them.
+std::map<RunId, Row> occupants_of(const ClusterFile& cluster, const NodePoller::Answers& answers) {
+  std::map<RunId, Row> rows;
+  for (NodeId node = 0; node < answers.size(); ++node) {
+    if (!answers[node] || answers[node]->service == msg::Occupancy::Service::kDrained) continue;
+    if (const msg::Occupant& occupant = answers[node]->occupant;
+        occupant.kind >= msg::Occupant::Kind::kStarting) {
+      const Row first{.run = occupant.run, .label = occupant.label};
+      Row& row = rows.try_emplace(occupant.run, first).first->second;
+      row.standing = std::max(row.standing, occupant.kind);
+      row.nodes.push_back(cluster.nodes[node].name);
+    }
+    for (const auto& [kind, run, label] : answers[node]->waiting)
+      rows.try_emplace(run, Row{.run = run, .label = label, .standing = kind});
+  }
+  return rows;
+}
+
+std::vector<Row> all_rows(const ClusterFile& cluster, ArchiveSurvey& survey) {
+  std::vector<NodeSpec> answering = cluster.nodes;
+  for (const std::string& name : survey.silent())
+    std::ranges::find(answering, name, &NodeSpec::name)->retired = true;
+  std::map<RunId, Row> occupants =
+      occupants_of(cluster, NodePoller(answering, read_key(cluster.key_file)).ask_all());
+  std::vector<Row> rows;
+  for (const RunId run : survey.runs()) {
+    Row& row = rows.emplace_back(examine(survey, run, false));
+    // A copy may have been made since its node last looked.
+    if (!row.keeps_cluster() && row.assessment.copies < 2) row = examine(survey, run, true);
+    if (const auto occupant = occupants.extract(run))
+      std::tie(row.label, row.nodes, row.standing) =
+          std::tie(occupant.mapped().label, occupant.mapped().nodes, occupant.mapped().standing);
+  }
+  for (auto& [run, row] : occupants) {
+    row.live = row.standing == msg::Occupant::Kind::kRunning;
+    if (row.keeps_cluster()) rows.push_back(std::move(row));
+  }
+  std::ranges::stable_sort(rows, {}, [](const Row& row) { return row.label.started; });
+  return rows;
 }
 
 const char* state_of(const Row& row) {
   if (row.live) return "running";
+  if (row.queued()) return row.standing == msg::Occupant::Kind::kWaiting ? "waiting" : "starting";
   return row.over ? "over" : "unfinished";
 }
 
@@ -48,6 +99,11 @@ nlohmann::ordered_json json_of(const Row& row) {
   };
   return {{"id", layout::run_folder(row.run)},
           {"state", state_of(row)},
+          {"name", unless(row.label.name.empty(), row.label.name)},
+          {"user", unless(row.label.user.empty(), row.label.user)},
+          {"started", unless(row.label.started.empty(), row.label.started)},
+          {"model", unless(row.label.model.empty(), row.label.model)},
+          {"nodes", row.nodes},
           {"saved_ticks", unless(row.live, row.ticks)},
           {"bytes", row.bytes},
           {"two_copies", unless(row.keeps_cluster(), row.assessment.copies == 2)},
@@ -60,6 +116,9 @@ void print_row(const Row& row) {
   fmt::print("  {:>16}  {:>10.1f} MB  {}\n", row.live ? "" : fmt::format("{} ticks", row.ticks),
              static_cast<double>(row.bytes) / 1e6,
              row.keeps_cluster() ? "`myelin verify` tells of its copies" : row.assessment.verdict());
+  if (row.label.started.empty()) return;
+  fmt::print("{:18}{}{}{}\n", "", describe(row.label), row.nodes.empty() ? "" : " on ",
+             fmt::join(row.nodes, ", "));
 }
 
 }  // namespace
@@ -68,12 +127,7 @@ void print_stored_runs(const ClusterFile& cluster, bool as_json) {
   ArchiveSurvey survey(cluster.nodes, read_key(cluster.key_file));
   if (survey.machines_answering() == 0) throw RunError("no node answers");
   auto rows = nlohmann::ordered_json::array();
-  for (const RunId run : survey.runs()) {
-    Row row = examine(survey, run, false);
-    // A copy may have been made since its node last looked.
-    if (!row.keeps_cluster() && row.assessment.copies < 2) row = examine(survey, run, true);
-    as_json ? rows.push_back(json_of(row)) : print_row(row);
-  }
+  for (const Row& row : all_rows(cluster, survey)) as_json ? rows.push_back(json_of(row)) : print_row(row);
   const std::vector<std::string> silent = survey.silent();
   if (as_json) return print_json({{"runs", rows}, {"not_answering", silent}});
   if (!silent.empty()) fmt::print(stderr, "not answering, so not counted: {}\n", fmt::join(silent, ", "));

@@ -77,7 +77,7 @@ Problems rebuild_all(const RunFolder& folder) {
 
 // A run whose end is in doubt is checked as far as it is known.
 RecordCheck check_through_nodes(const RunFolder& folder, std::vector<std::string>& given_up) {
-  Session session(folder);
+  Session session(folder, Session::Nodes::kOfTheFolder);
   session.change([](Client& client) { client.cluster().survey(true); });
   await_certainty(session, RunClaim::stands(folder.path()));
   session.wait([](Client& client) { return client.cluster().surveyed(); }, 2 * kSecond);
@@ -121,7 +121,7 @@ void await_seats(const RunFolder& folder) {
   const std::vector<NodeSpec>& nodes = folder.setup()->nodes;
   if (std::ranges::all_of(nodes, [](const NodeSpec& node) { return node.zone.empty(); })) return;
   const FailureDomains domains(nodes);
-  Session session(folder);
+  Session session(folder, Session::Nodes::kOfTheFolder);
   session.change([](Client& client) { client.cluster().survey(true); });
   session.wait([](Client& client) { return client.cluster().surveyed(); }, 2 * kSecond);
   session.wait([&](Client& client) { return !seat_is_due(domains, client.cluster()); }, 10 * kSecond);

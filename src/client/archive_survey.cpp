@@ -73,6 +73,12 @@ std::vector<RunId> ArchiveSurvey::runs() const {
   return runs;
 }
 
+std::vector<RunId> ArchiveSurvey::runs_on(const std::string& node) const {
+  std::vector<RunId> found = runs();
+  std::erase_if(found, [&](RunId run) { return std::ranges::count(holders(run), node) == 0; });
+  return found;
+}
+
 std::size_t ArchiveSurvey::machines_where(const Test& test) const {
   std::set<std::uint32_t> machines;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
@@ -106,7 +112,8 @@ std::vector<archive::Disk> ArchiveSurvey::disks(RunId run, bool afresh) {
     disks.push_back({{nodes_[node].name, nodes_[node].machine, nodes_[node].zone},
                      contact.catalog->writable,
                      contact.catalog->open.run == run,
-                     contact.inventory.value_or(archive::Inventory{})});
+                     contact.inventory.value_or(archive::Inventory{}),
+                     contact.catalog->draining});
   }
   return disks;
 }

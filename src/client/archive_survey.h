@@ -19,6 +19,7 @@ class ArchiveSurvey : Actor {
   // That any node holds, and none knows to be deleted.
   std::vector<RunId> runs() const;
   std::vector<std::string> holders(RunId run) const;
+  std::vector<RunId> runs_on(const std::string& node) const;
   bool is_live(RunId run) const;
   bool knows_deleted(RunId run) const;
   // As the nodes last saw them, unless `afresh`. Of a live run they tell only the size.

@@ -36,7 +36,7 @@ void Client::miss_leader() {
 
 void Client::move_to(Host& host) {
   host_ = &host;
-  for (NodeId node = 0; node < setup_->nodes.size(); ++node) cluster_.disconnected(node);
+  for (NodeId node = 0; node < cluster_.nodes().size(); ++node) cluster_.disconnected(node);
   for (const auto& [id, stream] : streams_) stream->search_afresh();
   for (const auto& actuator : actuators_) actuator->search_afresh();
 }
@@ -57,6 +57,7 @@ void Client::receive(Peer from, ByteView message) {
   MYELIN_WELL_FORMED(envelope.run == setup_->id);
   cluster_.heard(from, message.size(), now);
   if (auto* status = std::get_if<msg::Status>(&envelope.message)) {
+    if (status->roster && takes_nodes_in_) cluster_.meet(*status->roster, *host_);
     cluster_.receive(from, std::move(*status), now);
   } else if (auto* opened = std::get_if<msg::Opened>(&envelope.message)) {
     cluster_.receive(from, std::move(*opened));

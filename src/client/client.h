@@ -29,6 +29,8 @@ class Client final : public Actor {
   // A step waits, which only the leader can take.
   void miss_leader();
 
+  // For a caller that numbers the nodes by the setup alone.
+  void take_no_nodes_in() { takes_nodes_in_ = false; }
   // Goes on over another host's connections.
   void move_to(Host& host);
 
@@ -51,6 +53,7 @@ class Client final : public Actor {
   std::vector<SensorSender> sensors_;
   LeaderPlea plea_;
   bool misses_leader_ = false;
+  bool takes_nodes_in_ = true;
   std::multimap<StreamId, std::shared_ptr<RecordStream>> streams_;
   std::vector<std::shared_ptr<ActuatorStream>> actuators_;
 };

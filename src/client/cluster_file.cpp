@@ -136,8 +136,9 @@ std::filesystem::path direct_path(const std::filesystem::path& path) {
 ClusterFile read_cluster_addresses(const std::filesystem::path& file) {
   const toml::table document = parse_toml(read_toml_text(file), file);
   const Field root(document, "the cluster file");
-  root.allow_only({"key_file", "launch", "data", "node"});
+  root.allow_only({"key_file", "launch", "data", "exclusive", "node"});
   ClusterFile cluster{.file = direct_path(file)};
+  if (const auto exclusive = root.find("exclusive")) cluster.exclusive = exclusive->boolean();
   for (const Field& table : root.tables("node")) {
     if (cluster.nodes.size() == kMaxNodes) table.fail(past_limit(kMaxNodes, "nodes"));
     cluster.nodes.push_back(read_node(table, cluster.nodes));

@@ -9,8 +9,6 @@
 
 namespace myelin {
 
-inline constexpr unsigned kMaxNodes = 4096;
-
 // How a node is started.
 struct NodeLaunch {
   std::vector<std::string> command;  // runs this program on the node's machine; empty without a template
@@ -24,6 +22,7 @@ struct ClusterFile {
   std::filesystem::path file;        // absolute
   std::vector<NodeLaunch> launches;  // by node
   float usual_speed = 0;             // of the speed probe on the median node, once they have been surveyed
+  bool exclusive = false;            // a run takes all nodes, unless it is told how many
 
   bool can_launch() const {
     return std::ranges::any_of(launches, [](const NodeLaunch& launch) { return !launch.command.empty(); });

@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "base/members.h"
+#include "client/renumbering.h"
 
 namespace myelin {
 namespace {
@@ -43,7 +44,7 @@ bool is_later(const msg::Status& status, const Setup& setup) {
   return std::max(status.replica.generation, status.replica.founded) > setup.generation;
 }
 
-// A later generation may have nodes that have joined the cluster since this client began, or left it again.
+// For a client that takes no nodes in, when the run has some that its cluster file lacks.
 // Readers then ask every node that they know. The leader's number stays, for a plea that it hand over.
 void forget_unknown_nodes(msg::Status& status, std::size_t known) {
   const auto unknown = [&](NodeId node) { return node >= known; };
@@ -76,12 +77,34 @@ ClusterView::ClusterView(const Setup& setup)
       folder_{setup.generation, 0, kMaxTick},
       generation_(setup.generation) {}
 
+void ClusterView::meet(const msg::Roster& roster, Host& host) {
+  for (const NodeSpec& node : roster.nodes) {
+    if (std::ranges::count(specs_, node.name, &NodeSpec::name) > 0 ||
+        !host.add_peer({node.host, node.port, node.name}))
+      continue;
+    // One that joined before this client began, and that the cluster file lacks, has left again.
+    specs_.emplace_back(node).retired = !known_;
+    nodes_.emplace_back();
+    replicas_.emplace_back();
+  }
+  for (NodeView& node : nodes_) {
+    if (node.status && !node.status->health.empty()) node.status->health.resize(nodes_.size());
+  }
+}
+
+const Setup& ClusterView::setup_with_all_nodes() const {
+  if (specs_.size() == setup_.nodes.size()) return setup_;
+  if (!with_all_nodes_) with_all_nodes_ = std::make_shared<Setup>(without_lists(setup_));
+  with_all_nodes_->nodes = specs_;
+  return *with_all_nodes_;
+}
+
 Quorum ClusterView::quorum() const { return quorum_without({}); }
 
 Quorum ClusterView::quorum_without(std::span<const std::string> gone) const {
   std::vector<Replica> listed;
   for (NodeId node = 0; node < replicas_.size(); ++node) {
-    const NodeSpec& spec = setup_.nodes[node];
+    const NodeSpec& spec = specs_[node];
     if (std::ranges::count(gone, spec.name) > 0) continue;
     if (!spec.retired || !replicas_[node].silent()) listed.push_back({spec.name, &replicas_[node]});
   }
@@ -130,7 +153,7 @@ void ClusterView::adopt_last_entries(Outbox& out) {
   if (leader_ != kNoNode || electing || !found.doubt.empty() || found.newest.state == nullptr ||
       found.readable <= progress_.entries || !out.every(kRoundPeriod, next_adoption_))
     return;
-  adopter_ = std::ranges::find(setup_.nodes, found.newest.node, &NodeSpec::name) - setup_.nodes.begin();
+  adopter_ = std::ranges::find(specs_, found.newest.node, &NodeSpec::name) - specs_.begin();
   msg::StatusRequest question = request(out, false);
   question.adopted = adopted_ = found.readable;
   out.send(adopter_, question);
@@ -218,7 +241,8 @@ void ClusterView::check(const msg::Status& status) const {
   const auto is_of_module = [&](const CopyStatus& copy) { return copy.module < setup_.model.part_count(); };
   MYELIN_WELL_FORMED(status.progress.sealed.size() == setup_.model.sensors.size());
   MYELIN_WELL_FORMED(std::ranges::all_of(status.members, is_node));
-  MYELIN_WELL_FORMED(status.leader == kNoNode || is_node(status.leader) || is_later(status, setup_));
+  MYELIN_WELL_FORMED(status.leader == kNoNode || is_node(status.leader) || is_later(status, setup_) ||
+                     status.roster || roster_);
   MYELIN_WELL_FORMED(status.health.size() <= nodes_.size());
   for (const NodeHealth& node : status.health) {
     MYELIN_WELL_FORMED(std::ranges::all_of(node.copies, is_of_module));
@@ -265,7 +289,9 @@ void ClusterView::follow_progress(const msg::Status& status) {
 }
 
 void ClusterView::receive(NodeId node, msg::Status status, Nanos now) {
-  if (is_later(status, setup_)) forget_unknown_nodes(status, nodes_.size());
+  const std::optional<msg::Roster>& roster = status.roster ? status.roster : roster_;
+  if (roster) Renumbering(roster->nodes, specs_).apply(status);
+  if (roster || is_later(status, setup_)) forget_unknown_nodes(status, nodes_.size());
   if (status.role != Role::kStranger) check(status);
   replicas_[node] = status.replica;
   if (status.role != Role::kStranger) {
@@ -275,7 +301,10 @@ void ClusterView::receive(NodeId node, msg::Status status, Nanos now) {
     if (generations_differ_) follow_generation();
     follow_progress(status);
     if (status.replica.generation == generation_) add_notes(status.notes, status.notes_to);
-    if (status.roster && status.roster->generation == generation_) roster_ = std::move(status.roster);
+    if (status.roster && status.roster->generation == generation_ &&
+        (!roster_ || roster_->generation != generation_ ||
+         roster_->nodes.size() < status.roster->nodes.size()))
+      roster_ = std::move(status.roster);
     if (status.placement && status.placement->version > placement_.version) {
       placement_ = std::move(*status.placement);
     }
@@ -313,7 +342,9 @@ msg::StatusRequest ClusterView::request(Outbox& out, bool with_health) const {
           with_health,
           false,
           roster_ ? roster_->generation : setup_.generation,
-          wants_notes_ ? notes_to_ : INT64_MAX};
+          wants_notes_ ? notes_to_ : INT64_MAX,
+          0,
+          roster_ ? static_cast<NodeId>(roster_->nodes.size()) : setup_.own_nodes()};
 }
 
 void ClusterView::ask(std::span<const NodeId> nodes, Outbox& out) const {

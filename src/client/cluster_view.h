@@ -32,6 +32,12 @@ class ClusterView {
   explicit ClusterView(const Setup& setup);
 
   const Setup& setup() const { return setup_; }
+  // By node: those of the setup, and then any others that the run has turned out to have.
+  const std::vector<NodeSpec>& specs() const { return specs_; }
+  // The setup with all of those. After a node has joined, the first call copies the model.
+  const Setup& setup_with_all_nodes() const;
+  // Adds the nodes that it does not know yet, to the host too.
+  void meet(const msg::Roster& roster, Host& host);
   // The progress is certain, or everyone has had time to answer.
   bool known() const { return known_; }
   // The progress has all that was saved when this view was made. Otherwise it may be a stale node's.
@@ -45,7 +51,7 @@ class ClusterView {
   std::int64_t adopted_on(NodeId node) const { return leader_ == kNoNode && node == adopter_ ? adopted_ : 0; }
   // What the nodes have said of the input log, as far as this view has heard. It does not outlive a poll.
   Quorum quorum() const;
-  // The run's nodes, if they are of a later generation than the setup's.
+  // The run's nodes, if they are later than the setup's. It may number them otherwise than this view.
   const std::optional<msg::Roster>& later_roster() const { return roster_; }
   std::uint32_t generation() const { return generation_; }
   // These only move forward, short of a founding that gives ticks up.
@@ -132,6 +138,8 @@ class ClusterView {
   Progress progress_;
   Placement placement_;
   std::vector<NodeId> members_;
+  std::vector<NodeSpec> specs_ = setup_.nodes;
+  mutable std::shared_ptr<Setup> with_all_nodes_;
   std::vector<NodeView> nodes_;
   std::vector<ReplicaState> replicas_;  // by node
   RunHints folder_;

@@ -12,7 +12,7 @@ std::vector<std::string> describe_given_up(const ClusterView& cluster) {
     lines.push_back(
         fmt::format("{} has entries of the input log that the run gave up at saved tick {}, and keeps them "
                     "aside with their ticks",
-                    cluster.setup().nodes[node].name, fmt::join(status->replica.given_up, " and ")));
+                    cluster.specs()[node].name, fmt::join(status->replica.given_up, " and ")));
   }
   return lines;
 }

@@ -33,7 +33,7 @@ bool only_lost_ones_left(Client& client) {
 std::string awaited_names(Client& client) {
   std::vector<std::string_view> names;
   for (const NodeId node : client.inspections().awaited())
-    names.emplace_back(client.cluster().setup().nodes[node].name);
+    names.emplace_back(client.cluster().specs()[node].name);
   return fmt::format("{}", fmt::join(names, ", "));
 }
 

@@ -128,7 +128,7 @@ std::vector<NodeId> RecordStream::candidates() const {
   if (second_first && nodes.size() >= 2) std::swap(nodes[0], nodes[1]);
   if (request_.only != kNoNode) return nodes;
   if (rounds_ > 0 && next_ < limit()) {
-    for (NodeId node = 0; node < setup_.nodes.size(); ++node) {
+    for (NodeId node = 0; node < cluster_.nodes().size(); ++node) {
       const auto& status = cluster_.nodes()[node].status;
       const bool stranger = !cluster_.stored() && status && status->role == msg::Status::Role::kStranger;
       if (!stranger && std::ranges::count(nodes, node) == 0) nodes.push_back(node);
@@ -193,9 +193,10 @@ void RecordStream::end_round(Outbox& out) {
   error_ =
       fmt::format("no node {} a good copy of {}", verb, describe(request_.stream, next_, stop, setup_.model));
   for (const auto& [node, error] : unread_)
-    error_ += fmt::format("; on {}, {}", setup_.nodes[node].name, error);
+    error_ += fmt::format("; on {}, {}", cluster_.specs()[node].name, error);
   for (const NodeId node : holders()) {
-    if (!has_answered(node)) error_ += fmt::format("; {} may, but does not give it", setup_.nodes[node].name);
+    if (!has_answered(node))
+      error_ += fmt::format("; {} may, but does not give it", cluster_.specs()[node].name);
   }
 }
 

@@ -48,9 +48,17 @@ void Refounder::begin(Step step, Message request, const std::vector<NodeId>& nod
 
 void Refounder::ask_all(Step step) {
   fetching_ = passed_over_ = false;
-  holdings_.assign(setup_.nodes.size(), {});
+  // They may be obeying another run's command, and a node obeys one at a time.
+  uninvolved_.clear();
+  holdings_.resize(setup_.nodes.size());
+  const std::vector<bool> left_out = bystanders(setup_, holdings_);
   std::vector<NodeId> nodes;
   for (NodeId node = 0; node < holdings_.size(); ++node) {
+    if (left_out[node] && holdings_[node]->roster.nodes.empty() && !holdings_[node]->replica.has_log()) {
+      uninvolved_.insert(node);
+      continue;
+    }
+    holdings_[node].reset();
     if (!setup_.nodes[node].retired && !unfit_.contains(node)) nodes.push_back(node);
   }
   begin(step, msg::HoldingsRequest{step == Step::kLeave}, nodes);
@@ -165,7 +173,7 @@ bool Refounder::fetch_log() {
 std::vector<NodeId> Refounder::answering() const {
   std::vector<NodeId> nodes;
   for (NodeId node = 0; node < holdings_.size(); ++node) {
-    if (holdings_[node]) nodes.push_back(node);
+    if (holdings_[node] && !uninvolved_.contains(node)) nodes.push_back(node);
   }
   return nodes;
 }
@@ -213,6 +221,8 @@ void Refounder::plan(bool left) {
     plan_ = {.roster = (*running)->roster, .end = {{.saved = kMaxTick}}};
     return intent_ == Intent::kStop ? ask_all(Step::kLeave) : void();
   }
+  const auto is_needed = [left_out = bystanders(setup_, holdings_)](NodeId node) { return !left_out[node]; };
+  if (std::ranges::any_of(uninvolved_, is_needed)) return ask_all(left ? Step::kLeave : Step::kLook);
   plan_ = plan_refounding(setup_, holdings_, folder_, intent_, host_.random());
   if (passed_over_ && falls_short()) {
     patient_ = true;

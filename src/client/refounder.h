@@ -79,8 +79,9 @@ class Refounder final : public Actor {
   Nanos reminder_at_ = 0;
   Refounding plan_;
   std::set<NodeId> ever_heard_;
-  std::set<NodeId> unfit_;  // they failed at an order, and count as silent
-  std::string mishap_;      // the last such failure, until there is a new plan
+  std::set<NodeId> uninvolved_;  // outsiders that have nothing of the run, and get nothing
+  std::set<NodeId> unfit_;       // they failed at an order, and count as silent
+  std::string mishap_;           // the last such failure, until there is a new plan
   bool any_busy_ = false;
   bool passed_over_ = false;  // a hung disk, in the present round of holdings
   bool patient_ = false;      // no plan could do without those

@@ -188,11 +188,24 @@ RunFolder RunFolder::without(const std::vector<std::string>& names) const {
 }
 
 void RunFolder::adopt(const msg::Roster& roster) {
-  if (roster.generation <= setup_->generation) return;
+  if (!roster.is_later_than(setup_->generation, setup_->own_nodes())) return;
   Setup setup = *setup_;
   roster.put_into(setup);
   write_setups(path_, setup);
+  KeptOff kept_off = kept_off_;
   *this = open(path_);
+  keep_off(std::move(kept_off));
+}
+
+void RunFolder::keep_off(KeptOff nodes) {
+  kept_off_ = std::move(nodes);
+  if (kept_off_.drained.empty() && kept_off_.others.empty()) return;
+  const auto setup = std::make_shared<Setup>(*setup_);
+  for (NodeSpec& node : setup->nodes) {
+    node.retired |= std::ranges::count(kept_off_.drained, node.name) > 0;
+    node.taken = std::ranges::count(kept_off_.others, node.name) > 0;
+  }
+  setup_ = setup;
 }
 
 void RunFolder::reread_manifest() {

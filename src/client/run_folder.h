@@ -80,7 +80,13 @@ class RunFolder {
   RunFolder as_it_is_now() const;
   // With those nodes given up by the operator, as if they were retired. Throws InputError.
   RunFolder without(const std::vector<std::string>& names) const;
-  // Stores the nodes that the run has now, if they are of a later generation, and opens the folder again.
+  // For a resume. Those that are drained count as retired, and none of the `others` is taken in.
+  struct KeptOff {
+    std::vector<std::string> drained;
+    std::vector<std::string> others;
+  };
+  void keep_off(KeptOff nodes);
+  // Stores the nodes that the run has now, if they are later than the folder's, and opens the folder again.
   void adopt(const msg::Roster& roster);
 
   // Whether writing that file would harm the run.
@@ -100,6 +106,7 @@ class RunFolder {
   std::filesystem::path path_;
   std::shared_ptr<const Setup> setup_;
   RunManifest manifest_;
+  KeptOff kept_off_;
 };
 
 }  // namespace myelin

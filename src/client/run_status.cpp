@@ -62,7 +62,7 @@ Json trouble_with_data(const RunFolder& folder, NodeId node) {
 }
 
 Json describe_node(const RunFolder& folder, const ClusterView& cluster, NodeId id, Nanos now) {
-  const Setup& setup = *folder.setup();
+  const Setup& setup = cluster.setup_with_all_nodes();
   const NodeView& view = cluster.nodes()[id];
   const NodeHealth* health = cluster.health().empty() ? nullptr : &cluster.health()[id];
   const bool answered = view.reachable && view.status && now - view.answered < kFresh;
@@ -218,6 +218,15 @@ void add_diagnosis(const Setup& setup, const ClusterView& cluster, Nanos now, Js
     status["waiting"] = waiting_for(setup, cluster, modules, now);
 }
 
+bool is_left_to_others(const ClusterView& cluster, NodeId node) {
+  const Setup& setup = cluster.setup();
+  const std::vector<NodeSpec>& own = cluster.later_roster() ? cluster.later_roster()->nodes : setup.roster();
+  const std::optional<msg::Status>& status = cluster.nodes()[node].status;
+  return setup.allotment.nodes != 0 &&
+         std::ranges::count(own, cluster.specs()[node].name, &NodeSpec::name) == 0 &&
+         (!status || status->role == msg::Status::Role::kStranger);
+}
+
 bool survey_is_complete(const ClusterView& cluster) {
   return cluster.surveyed() && (cluster.leader() == kNoNode || !cluster.health().empty());
 }
@@ -225,7 +234,7 @@ bool survey_is_complete(const ClusterView& cluster) {
 }  // namespace
 
 Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now) {
-  const Setup& setup = *folder.setup();
+  const Setup& setup = cluster.setup_with_all_nodes();
   const Progress& progress = cluster.progress();
   const auto if_known = [&](const Json& value) { return can_tell(cluster) ? value : Json(); };
   Json status = {{"phase", phase_of(cluster)},
@@ -243,7 +252,9 @@ Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now
   for (NodeId id = 0; id < setup.nodes.size(); ++id) {
     Json node = describe_node(folder, cluster, id, now);
     if (relays.contains(id)) node["roles"].push_back("relay");
-    if (setup.nodes[id].retired && node["modules"].empty() && node["roles"].empty()) continue;
+    const bool has_left = setup.nodes[id].retired || progress.is_draining(id);
+    if ((has_left || is_left_to_others(cluster, id)) && node["modules"].empty() && node["roles"].empty())
+      continue;
     if (node["trouble"].is_string()) {
       status["degraded"].push_back(
           fmt::format("node {}: {}", setup.nodes[id].name, node["trouble"].get<std::string>()));
@@ -272,7 +283,7 @@ Json look_at(const RunFolder& folder) {
   constexpr Nanos kWaitForStragglers = 300 * kMillisecond;
   constexpr Nanos kReadingTime = 3 * kSecond;
   constexpr auto kEndure = Session::Silence::kIsEndured;
-  Session session(folder);
+  Session session(folder, Session::Nodes::kOfTheFolder);
   session.change([](Client& client) { client.cluster().survey(true); });
   session.wait([](Client& client) { return client.cluster().known(); }, kWaitForRun, kEndure);
   session.wait([](Client& client) { return survey_is_complete(client.cluster()); }, kWaitForStragglers,

@@ -22,13 +22,14 @@ constexpr Nanos kPatience = 60 * kSecond;
 
 }  // namespace
 
-Session::Session(const RunFolder& folder)
+Session::Session(const RunFolder& folder, Nodes nodes)
     : folder_(folder.as_it_is_now()),
       addresses_(folder_.addresses()),
       patience_(folder_.manifest().local || RunClaim::stands(folder_.path()) ? kPatience
                                                                              : kPatienceWithoutSignOfLife) {
   check_own_nodes(folder_);
   pick_host();
+  if (nodes == Nodes::kOfTheFolder || local_) client_->take_no_nodes_in();
   thread_ = std::thread([this] { serve(); });
 }
 
@@ -102,6 +103,8 @@ void Session::serve() {
 void Session::receive(Peer from, ByteView message) {
   const std::lock_guard lock(mutex_);
   client_->receive(from, message);
+  for (const NodeSpec& added : std::span(client_->cluster().specs()).subspan(addresses_.size()))
+    addresses_.push_back({added.host, added.port, added.name});
 }
 
 void Session::disconnected(Peer peer) {
@@ -119,7 +122,7 @@ bool Session::cluster_has_moved() {
   std::error_code missing;
   const auto written = std::filesystem::last_write_time(file, missing);
   if (missing || std::exchange(file_written_, written) == written) return false;
-  std::vector<NodeSpec> nodes = folder_.setup()->nodes;
+  std::vector<NodeSpec> nodes = client_->cluster().specs();
   try {
     readdress(nodes, read_cluster_addresses(file).nodes);
   } catch (const InputError&) {

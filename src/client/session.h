@@ -13,7 +13,9 @@ namespace myelin {
 
 class Session final : Actor {
  public:
-  explicit Session(const RunFolder& folder);
+  // A check goes by the nodes that its folder has. Any other client follows the run onto added ones.
+  enum class Nodes : std::uint8_t { kOfTheRun, kOfTheFolder };
+  explicit Session(const RunFolder& folder, Nodes nodes = Nodes::kOfTheRun);
   ~Session() override { close(); }
   // From then on the other calls throw RunError, as they do whatever ended the session's thread.
   void close();

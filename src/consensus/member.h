@@ -36,6 +36,10 @@ class Member final : public ReplicatedLog {
   void set_patience(Nanos silence) override;
   void hurry(Nanos silence) override;
   void retire(NodeId node) override { retired_.push_back(node); }
+  void add_nodes(std::vector<std::string> names) override {
+    options_.nodes = names.size();
+    options_.names = std::move(names);
+  }
   void store_commit_mark() override { disk_.store_commit_mark(log_); }
   bool owes_commit_mark() const override { return disk_.owes_commit_mark(log_); }
   void rewrite() override { disk_.rewrite_by(host_.now()); }

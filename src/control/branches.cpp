@@ -16,6 +16,7 @@ bool Branches::route(NodeId node, NodeId branch) {
 
 void Branches::spread(msg::Bulletin bulletin) {
   if (routes_.empty()) return;
+  routes_.resize(context_.run->nodes.size(), kNoNode);
   std::map<NodeId, std::vector<msg::Notice>> shares;
   for (msg::Notice& notice : bulletin.notices) {
     if (const NodeId branch = routes_[notice.node]; branch != kNoNode)

@@ -16,6 +16,7 @@ class BrokenLinks {
   explicit BrokenLinks(const RunContext& context)
       : context_(context), blamed_for_(context.run->nodes.size(), kNoNode) {}
 
+  void add_nodes() { blamed_for_.resize(context_.run->nodes.size(), kNoNode); }
   void review(const FailureDetector& detector);
   // For a member that does not lead, so that a take-over moves no module back.
   void review_as_noted(const FailureDetector& detector, const Ledger& ledger);

@@ -28,6 +28,13 @@ BulletinSender::BulletinSender(RunContext& context, const Ledger& ledger, const 
       waiting_(context.run->nodes.size()),
       invite_at_(context.run->nodes.size(), INT64_MIN) {}
 
+void BulletinSender::add_nodes() {
+  tree_.add_nodes(context_.run->nodes.size());
+  waiting_.resize(context_.run->nodes.size());
+  invite_at_.resize(waiting_.size(), INT64_MIN);
+  held_.resize(waiting_.size());
+}
+
 void BulletinSender::reported(NodeId node, NodeId branch) {
   const bool rerouted = branches_.route(node, branch);
   if (log_.leadership() == 0) return;
@@ -86,7 +93,8 @@ msg::Notice BulletinSender::notice_for(NodeId node) const {
   notice.incarnation = report.usage.incarnation;
   notice.serial = report.serial;
   notice.placement_version = report.placement_version;
-  notice.relay = tree_.relay_of(node, [&](NodeId above) { return detector_.healthy(above); });
+  notice.relay = tree_.relay_of(
+      node, [&](NodeId above) { return detector_.healthy(above) && !context_.progress.is_draining(above); });
   return notice;
 }
 

@@ -19,6 +19,7 @@ class BulletinSender {
   void reported(NodeId node, NodeId branch);
   // There is news for everyone.
   void announce() { announce_at_ = INT64_MIN; }
+  void add_nodes();
   void poll();
 
  private:
@@ -33,7 +34,7 @@ class BulletinSender {
   const Ledger& ledger_;
   const ReplicatedLog& log_;
   const FailureDetector& detector_;
-  const RelayTree tree_;
+  RelayTree tree_;
   Branches branches_;
 
   std::vector<std::vector<ModuleId>> held_;  // by node

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "consensus/log_state.h"
+#include "control/draining.h"
 #include "control/losses.h"
 #include "control/member_repair.h"
 #include "control/notes.h"
@@ -93,6 +94,12 @@ void Coordinator::receive(Peer from, const msg::KeepSteps& request) {
   const bool refuses = leads() && stopping();
   steps_.receive(request, refuses);
   if (leads() && !refuses) context_.send(from, request);
+}
+
+void Coordinator::add_nodes() {
+  detector_.add_nodes();
+  bulletins_.add_nodes();
+  rebalancer_.emplace(context_, detector_);
 }
 
 void Coordinator::applied(const Entry& entry) {
@@ -296,6 +303,7 @@ void Coordinator::review() {
   if (notes_under_way_ == 0) {
     for (entry::Note& next : next_notes(*context_.run, ledger_, detector_, log_.members()))
       note(std::move(next));
+    if (auto next = membership_.next_note()) note(std::move(*next));
   }
   // What the holders of a finished run lack, the archive may have on other disks.
   // Nor is anything lost while the mark moves.
@@ -308,10 +316,13 @@ void Coordinator::review() {
   if (log_.reinstate_member()) return;
   const auto change = repair_members(context_, detector_);
   if (change && log_.replace_member(change->out, change->in)) return;
-  Rebalancing rebalancing = rebalancer_.replace_slow_nodes();
+  if (membership_.move_seat()) return;
+  if (entry::Place homes = rehome_from_draining(context_, detector_); !homes.moves.empty())
+    return decide(homes);
+  Rebalancing rebalancing = rebalancer_->replace_slow_nodes();
   if (rebalancing.place.moves.empty()) rebalancing.place = repair_placement(context_, detector_);
   if (rebalancing.place.moves.empty()) rebalancing.place = choose_reserves(context_, detector_);
-  if (rebalancing.place.moves.empty()) rebalancing = rebalancer_.review();
+  if (rebalancing.place.moves.empty()) rebalancing = rebalancer_->review();
   for (const NodeId node : rebalancing.still_slow) detector_.find_still_slow(node);
   for (std::string& reason : rebalancing.reasons) note({ledger_.progress().saved, std::move(reason)});
   if (!rebalancing.place.moves.empty()) decide(std::move(rebalancing.place));

@@ -3,6 +3,7 @@
 #include "consensus/replicated_log.h"
 #include "control/bulletin_sender.h"
 #include "control/log_spread.h"
+#include "control/membership.h"
 #include "control/overrun_tracer.h"
 #include "control/rebalancer.h"
 #include "control/returned_steps.h"
@@ -21,6 +22,8 @@ class Coordinator {
   void receive(const msg::Resume& resume);
   void receive(const msg::Stop& stop);
   void receive(Peer from, const msg::KeepSteps& request);
+  Membership& membership() { return membership_; }
+  void add_nodes();
   void applied(const Entry& entry);
   // `stepping` is how far all sensors are sealed, once what is under way is committed.
   void poll(Tick stepping = 0);
@@ -58,7 +61,8 @@ class Coordinator {
   ReplicatedLog& log_;
   const std::uint64_t identity_ = context_.host.random();
   FailureDetector detector_;
-  Rebalancer rebalancer_{context_, detector_};
+  Membership membership_{context_, detector_, log_};
+  std::optional<Rebalancer> rebalancer_{std::in_place, context_, detector_};  // never empty
   BulletinSender bulletins_;
   OverrunTracer tracer_{*context_.run};
   LogSpread log_spread_;

@@ -109,7 +109,8 @@ bool FailureDetector::missed(NodeId node) const {
 std::vector<NodeId> FailureDetector::storing_apart_from(NodeId node) const {
   std::vector<NodeId> found;
   for (NodeId other = 0; other < nodes_.size(); ++other) {
-    if (context_.run->domains.apart(node, other) && can_store(other)) found.push_back(other);
+    if (context_.run->domains.apart(node, other) && can_store(other) && !context_.progress.is_draining(other))
+      found.push_back(other);
   }
   return found;
 }
@@ -237,7 +238,8 @@ void FailureDetector::find_suspects() {
     Entry& entry = nodes_[node];
     // It has had a review's gap to answer in.
     const bool asked = entry.overdue;
-    entry.overdue = due_tick() && entry.trouble.empty() && listened_until >= entry.heard + kOverdueTime;
+    entry.overdue = due_tick() && entry.trouble.empty() && !context_.progress.is_draining(node) &&
+                    listened_until >= entry.heard + kOverdueTime;
     entry.suspected = asked && entry.overdue && listened_until >= entry.heard + kSuspicionTime &&
                       context_.now >= entry.trusted_until;
     if (entry.overdue) overdue.push_back(node);
@@ -301,7 +303,8 @@ void FailureDetector::name_troubles() {
 bool FailureDetector::swamped() const {
   std::vector<NodeId> troubled;
   for (NodeId node = 0; preparing() && node < nodes_.size(); ++node) {
-    if (!trouble(node).empty() && unchanged_for(node) < kSlowTime) troubled.push_back(node);
+    if (!trouble(node).empty() && unchanged_for(node) < kSlowTime && !context_.progress.is_draining(node))
+      troubled.push_back(node);
   }
   return are_too_many(troubled);
 }

@@ -13,6 +13,13 @@ namespace myelin {
 class FailureDetector {
  public:
   explicit FailureDetector(RunContext& context);
+  // Some have joined the run. They count as missed, so that they are invited at once.
+  void add_nodes() {
+    nodes_.resize(context_.run->nodes.size(), {.heard = context_.now - kSecond,
+                                               .slowness = Slowness(context_.run->options),
+                                               .since = context_.now});
+    links_.add_nodes();
+  }
 
   // Returns whether it is now that node's newest.
   bool receive(NodeId node, msg::Report report, bool relayed = false);
@@ -58,7 +65,9 @@ class FailureDetector {
   bool healthy(NodeId node) const { return up(node) && trouble(node).empty(); }
   bool sound(NodeId node) const { return healthy(node) && !suspected(node); }
   // A node that comes and goes should not drag modules and seats to and fro.
-  bool steady(NodeId node) const { return sound(node) && unchanged_for(node) > kSteadyTime; }
+  bool steady(NodeId node) const {
+    return sound(node) && !context_.progress.is_draining(node) && unchanged_for(node) > kSteadyTime;
+  }
   // It answers and can sync blocks, though it may be too slow to compute them.
   bool can_store(NodeId node) const {
     return up(node) && !suspected(node) && (trouble(node).empty() || only_slow(node));

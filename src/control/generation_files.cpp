@@ -235,6 +235,13 @@ void enter_generation(Files& files, RunId run, const msg::Roster& roster) {
   if (log && log->generation < roster.generation) set_log_aside(files, layout::input_log(run));
 }
 
+void extend_roster(Files& files, RunId run, const msg::Roster& roster) {
+  std::optional<Setup> setup = read_setup(files, run);
+  if (!setup || setup->generation != roster.generation || setup->nodes.size() >= roster.nodes.size()) return;
+  setup->nodes = roster.nodes;
+  files.replace(layout::setup(run), setup_file(*setup));
+}
+
 bool is_half_founded(Files& files, RunId run, std::uint32_t generation) {
   const ReplicaState log = read_replica(files, run);
   if (!log.has_log() || std::max(log.generation, log.founded) <= generation) return false;

@@ -30,4 +30,7 @@ void undo_half_founding(Files& files, const Setup& setup);
 bool has_other_generation(Files& files, const Setup& setup);
 void dismiss(Files& files, RunId run, const msg::Dismiss& order);
 
+// Stores the nodes that have joined the run, if the setup is of that generation.
+void extend_roster(Files& files, RunId run, const msg::Roster& roster);
+
 }  // namespace myelin

@@ -130,6 +130,12 @@ void InputLogMember::receive(Peer from, const msg::HandOver& plea) {
   if (plea.leader != context_.self) context_.send(plea.leader, plea);
 }
 
+void InputLogMember::add_nodes() {
+  ledger_.add_nodes(*context_.run);
+  log_->add_nodes(names_of(context_.run->nodes));
+  if (seat_) seat_->coordinator.add_nodes();
+}
+
 void InputLogMember::follow_membership() {
   const std::vector<NodeId>& members = log_->members();
   const bool is_member = std::ranges::count(members, context_.self) > 0;

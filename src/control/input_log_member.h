@@ -31,6 +31,8 @@ class InputLogMember final : private LogUser {
   void describe(const msg::StatusRequest& request, msg::Status& status) const;
   void describe(msg::Report& report) const;
   std::string trouble() const;  // with the disk
+  Membership* membership() { return seat_ ? &seat_->coordinator.membership() : nullptr; }
+  void add_nodes();
   void retire(NodeId node) { log_->retire(node); }
   void store_commit_mark() { log_->store_commit_mark(); }
   void rewrite() { log_->rewrite(); }

@@ -100,7 +100,7 @@ std::vector<SavedDigest> Ledger::last_digests() const {
 }
 
 void Ledger::apply(const Entry& entry) {
-  check_entry(setup_, entry);
+  check_entry(*with_all_nodes_, entry);
   ++progress_.entries;
   // A leader logs these only once all three members have synced the reopening.
   const bool goes_on = std::holds_alternative<entry::Start>(entry) ||
@@ -305,6 +305,8 @@ void Ledger::take(const entry::Fail& fail) {
 
 void Ledger::take(const entry::Note& note) {
   if (note.standing) standings_[note.standing->node] = *note.standing;
+  if (note.newcomer) progress_.newcomer = note.newcomer;
+  if (note.draining) progress_.draining = *note.draining;
   if (!note.members.empty()) {
     std::vector<NodeId>& former = progress_.former_members;
     if (progress_.over()) former.insert(former.end(), noted_members_.begin(), noted_members_.end());
@@ -314,6 +316,12 @@ void Ledger::take(const entry::Note& note) {
   }
   if (notes_.size() >= kMostNotes) notes_.erase(notes_.begin());
   notes_.push_back({progress_.entries - 1, note.saved, note.text});
+}
+
+void Ledger::add_nodes(const Setup& longer) {
+  with_all_nodes_ = &longer;
+  usage_.resize(longer.nodes.size());
+  standings_.resize(longer.nodes.size());
 }
 
 Bytes Ledger::snapshot() const {
@@ -332,7 +340,7 @@ void Ledger::restore(ByteView bytes) {
   auto snapshot = decode<Snapshot>(bytes);
   for (const std::vector<std::uint32_t>& halves : snapshot.halved_outcomes)
     snapshot.outcomes.emplace_back(halves.begin(), halves.end());
-  check_snapshot(setup_, snapshot);
+  check_snapshot(*with_all_nodes_, snapshot);
   for (std::size_t sensor = 0; sensor < samples_.size(); ++sensor) {
     const Frame& frame = snapshot.samples[sensor];
     Raster ticks;
@@ -351,11 +359,10 @@ void Ledger::restore(ByteView bytes) {
   while (old_outcomes_.size() < samples_.size())
     old_outcomes_.emplace_back(progress_.sealed[old_outcomes_.size()] - msg::kMaxTicksBehind);
   usage_ = std::move(snapshot.usage);
-  usage_.resize(setup_.nodes.size());  // the run may have gained nodes since
   timed_until_ = snapshot.timed_until;
   compared_ = std::move(snapshot.compared);
   standings_ = std::move(snapshot.standings);
-  standings_.resize(setup_.nodes.size());
+  add_nodes(*with_all_nodes_);  // the run may have gained some since
   noted_members_ = std::move(snapshot.noted_members);
   notes_ = std::move(snapshot.notes);
 }

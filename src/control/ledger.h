@@ -24,6 +24,8 @@ class Ledger {
 
   // Throws DecodeError for an entry that does not follow from those before it.
   void apply(const Entry& entry);
+  // The same setup with more nodes. It must outlive this too.
+  void add_nodes(const Setup& longer);
   Bytes snapshot() const;
   void restore(ByteView snapshot);
 
@@ -86,6 +88,7 @@ class Ledger {
   void take(const auto& /*for_readers*/) {}
 
   const Setup& setup_;
+  const Setup* with_all_nodes_ = &setup_;
   Progress progress_;
   Placement placement_;
   std::map<ModuleId, std::int64_t> moved_;  // no later than in that version

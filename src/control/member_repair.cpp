@@ -47,7 +47,7 @@ std::optional<MemberChange> repair_members(const RunContext& context, const Fail
   const auto replace = [&](NodeId out, const auto& may_join) -> std::optional<MemberChange> {
     std::vector<NodeId> candidates;
     for (NodeId node = 0; node < context.run->nodes.size(); ++node) {
-      if (may_join(node)) candidates.push_back(node);
+      if (may_join(node) && !context.progress.is_draining(node)) candidates.push_back(node);
     }
     if (candidates.empty()) return std::nullopt;
     return MemberChange{out, best_successor(context, detector, out, candidates)};

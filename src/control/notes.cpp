@@ -11,6 +11,9 @@ std::vector<entry::Note> next_notes(const Setup& setup, const Ledger& ledger, co
       notes.push_back({saved, setup.nodes[member].name + " joins the input log", std::nullopt, members});
   }
   for (NodeId node = 0; node < setup.nodes.size(); ++node) {
+    const std::optional<Newcomer>& newcomer = ledger.progress().newcomer;
+    const bool is_on_its_way = newcomer && newcomer->number == node && detector.report(node) == nullptr;
+    if (is_on_its_way || ledger.progress().is_draining(node)) continue;
     const NodeStanding& noted = ledger.standing(node);
     const auto note = [&](const std::string& what, std::uint64_t incarnation, bool failed) {
       notes.push_back({saved, setup.nodes[node].name + what,

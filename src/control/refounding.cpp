@@ -10,6 +10,7 @@
 #include "control/horizon.h"
 #include "control/ledger.h"
 #include "control/reseating.h"
+#include "protocol/failure_domains.h"
 #include "protocol/roster.h"
 
 namespace myelin {
@@ -229,7 +230,7 @@ class Planner {
   const msg::Roster& roster_of(std::uint32_t generation) const {
     // A later one begins with the nodes of the one that it was founded from.
     return *std::ranges::max_element(rosters_, {}, [&](const msg::Roster& roster) {
-      return std::pair(roster.generation == generation, roster.generation);
+      return std::tuple(roster.generation == generation, roster.generation, roster.nodes.size());
     });
   }
 
@@ -242,6 +243,7 @@ class Planner {
     std::vector<NodeSpec> cluster = present_.nodes;
     std::erase_if(cluster, [](const NodeSpec& spec) { return spec.retired; });
     readdress(run_.nodes, cluster);
+    const std::vector<bool> left_out = bystanders(present_, holdings_);
     for (NodeId node = 0; node < present_.nodes.size(); ++node) {
       NodeSpec spec = present_.nodes[node];
       const Seat seat{spec.retired, holdings_[node] ? &*holdings_[node] : nullptr};
@@ -249,7 +251,7 @@ class Planner {
         seats_[numbers[spec.name]] = seat;
         // The nodes of a local run count as machines, though they have one address.
         run_.nodes[numbers[spec.name]].machine = spec.machine;
-      } else if (seat.holdings != nullptr) {
+      } else if (seat.holdings != nullptr && !left_out[node]) {
         spec.threads = std::clamp(spec.threads != 0 ? spec.threads : seat.holdings->threads, 1U, kMaxThreads);
         run_.nodes.push_back(std::move(spec));
         seats_.push_back(seat);
@@ -418,6 +420,28 @@ NodeId source_of_log(const Setup& setup, const AllHoldings& holdings, const RunH
     if (holdings[node] && &holdings[node]->replica == newest) return node;
   }
   return kNoNode;
+}
+
+std::vector<bool> bystanders(const Setup& setup, const AllHoldings& holdings) {
+  std::vector<bool> left_out(holdings.size());
+  std::vector<NodeId> taking_part;
+  std::vector<NodeId> idle;
+  for (NodeId node = 0; node < holdings.size(); ++node) {
+    if (!holdings[node]) continue;
+    const bool is_taken = setup.nodes[node].taken;
+    left_out[node] = node >= setup.own_nodes() && (is_taken || holdings[node]->roster.nodes.empty());
+    if (!left_out[node]) taking_part.push_back(node);
+    if (left_out[node] && !is_taken) idle.push_back(node);
+  }
+  const FailureDomains domains(setup.nodes);
+  while (!idle.empty() && (setup.allotment.nodes == 0 || taking_part.size() < setup.allotment.nodes)) {
+    const NodeId best =
+        std::ranges::min(idle, {}, [&](NodeId node) { return domains.lost_with(node, taking_part); });
+    std::erase(idle, best);
+    taking_part.push_back(best);
+    left_out[best] = false;
+  }
+  return left_out;
 }
 
 Refounding plan_refounding(const Setup& setup, const AllHoldings& holdings, const RunHints& folder,

@@ -37,6 +37,9 @@ bool can_elect(std::span<const Replica> nodes, const Quorum& quorum, std::uint32
 // The one node whose log a plan reads, or kNoNode.
 NodeId source_of_log(const Setup& setup, const std::vector<std::optional<msg::Holdings>>& holdings,
                      const RunHints& folder);
+// Of the same nodes: the outsiders that a founding leaves to other runs. It takes in those that hold a part
+// of this one, and as many more as that is short of.
+std::vector<bool> bystanders(const Setup& setup, const std::vector<std::optional<msg::Holdings>>& holdings);
 // `random` tells this attempt from any other. Throws DecodeError.
 Refounding plan_refounding(const Setup& setup, const std::vector<std::optional<msg::Holdings>>& holdings,
                            const RunHints& folder, Intent intent, std::uint64_t random);

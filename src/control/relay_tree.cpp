@@ -38,7 +38,7 @@ RelayTree::RelayTree(const Setup& setup) : parents_(setup.nodes.size(), kNoNode)
     for (const NodeId node : std::span(setup.plan.homes[module]).first(setup.options.copies))
       load[node] += setup.plan.work[module] / setup.nodes[node].threads;
   }
-  std::vector<NodeId> order(setup.nodes.size());
+  std::vector<NodeId> order(setup.own_nodes());
   std::iota(order.begin(), order.end(), 0);
   for (const NodeId member : setup.plan.members) std::erase(order, member);
   // A machine is often idle because the survey found it poor.

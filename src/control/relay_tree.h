@@ -13,6 +13,8 @@ namespace myelin {
 class RelayTree {
  public:
   explicit RelayTree(const Setup& setup);
+  // Up to that many. They report to the members, so no other node changes its relay.
+  void add_nodes(std::size_t nodes) { parents_.resize(nodes, kNoNode); }
 
   // The nearest node above this one that is `usable`, or kNoNode for the members themselves.
   NodeId relay_of(NodeId node, const std::function<bool(NodeId)>& usable) const;

@@ -99,8 +99,8 @@ class Relief {
   bool may_move(Resident copy, NodeId to) {
     const ModuleId module = copy.module;
     if (moved_[module] || trends_.resting[module] || !context_.placement.extras(module).empty() ||
-        pinned(module) || trends_.unfit[to] || !detector_.healthy(to) || detector_.ever_slow(to) ||
-        to == holders(module)[copy.slot].node)
+        pinned(module) || trends_.unfit[to] || !detector_.healthy(to) || context_.progress.is_draining(to) ||
+        detector_.ever_slow(to) || to == holders(module)[copy.slot].node)
       return false;
     const NodeId from = holders(module)[copy.slot].node;
     const auto apart = [&](NodeId twin) {

@@ -186,6 +186,8 @@ class PlacementRepair {
     decltype(cost(best)) best_cost;
     for (NodeId node = 0; node < run_.nodes.size(); ++node) {
       if (!sound(node) || on_twins_machine(node, slot) || !relieves(node, slot)) continue;
+      // It may be switched off at any time once it holds nothing.
+      if (context_.progress.is_draining(node) && std::ranges::count(nodes_, node) == 0) continue;
       // Holding alone is of use only beside a copy that computes.
       const bool needed_to_compute =
           computes(slot) && (!computes(1) || failed(nodes_[1 - slot]) || detector_.only_slow(nodes_[slot]));

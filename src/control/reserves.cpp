@@ -37,7 +37,7 @@ entry::Place choose_reserves(const RunContext& context, const FailureDetector& d
     // A stand-in does not fetch the record. A home that comes back needs it, and so does a second zone.
     const bool needs_record = std::ranges::count(placement.homes(context.run->plan, module), node) > 0 ||
                               (!domains.spread(staying) && placement.find(module, node) != nullptr);
-    return node != kNoNode && detector.trouble(node).empty() &&
+    return node != kNoNode && detector.trouble(node).empty() && !context.progress.is_draining(node) &&
            std::ranges::none_of(staying, shares_machine) && !needs_record;
   };
 

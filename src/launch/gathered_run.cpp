@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "client/chunk_reader.h"
 #include "client/connection.h"
+#include "client/renumbering.h"
 #include "client/stored_disks.h"
 #include "fork/snapshot_search.h"
 #include "launch/interrupts.h"
@@ -50,7 +51,13 @@ Outcome outcome_of(const RunFolder& run, Setup& setup) {
   Outcome outcome;
   connection.with_client([&](Client& client) {
     outcome = {client.cluster().progress(), client.cluster().placement(), client.cluster().members()};
-    if (const auto& roster = client.cluster().later_roster()) roster->put_into(setup);
+    const auto& roster = client.cluster().later_roster();
+    if (!roster) return;
+    roster->put_into(setup);
+    const Renumbering as_in_the_run(client.cluster().specs(), roster->nodes);
+    as_in_the_run.apply(outcome.progress);
+    as_in_the_run.apply(outcome.placement);
+    as_in_the_run.apply(outcome.members);
   });
   if (outcome.progress.over()) return outcome;
   throw InputError(run.path().string() +

@@ -18,7 +18,7 @@ constexpr Nanos kTimeToMend = 15 * kSecond;
 
 // The nodes do it, once the check has shown them the damage.
 bool await_mending(const RunFolder& folder) {
-  Session session(folder);
+  Session session(folder, Session::Nodes::kOfTheFolder);
   if (!await_certainty(session, false)) return false;
   for (Nanos deadline = kNever; !interrupted() && monotonic_now() < deadline;) {
     if (!check_record(*folder.setup(), session).may_be_mended) return true;

@@ -57,7 +57,8 @@ std::string trouble(const ClusterView& cluster, const Setup& setup) {
     if (cause.empty() && view.reachable && view.status) cause = view.status->trouble;
     const bool awaited = cluster.leader() == kNoNode && std::ranges::count(cluster.members(), node) > 0;
     if (cause.empty() && awaited) cause = absence(view);
-    if (!cause.empty() && !setup.nodes[node].retired) parts.push_back(setup.nodes[node].name + " " + cause);
+    if (!cause.empty() && !setup.nodes[node].retired && !cluster.progress().is_draining(node))
+      parts.push_back(setup.nodes[node].name + " " + cause);
   }
   return fmt::format("{}", fmt::join(parts, ", "));
 }

@@ -8,6 +8,7 @@
 
 #include "client/key_file.h"
 #include "client/roll_call.h"
+#include "launch/added_nodes.h"
 #include "launch/interrupts.h"
 #include "launch/known_clusters.h"
 #include "launch/launch_command.h"
@@ -92,6 +93,7 @@ std::vector<std::string> start_nodes(const ClusterFile& cluster) {
   if (const auto started = std::ranges::count_if(absent, [&](NodeId node) { return roll[node].up; })) {
     fmt::print(stderr, "started {} of {} nodes, which run until `myelin cluster down`\n", started,
                roll.size());
+    introduce_nodes(cluster);
   }
   std::vector<std::string> messages;
   for (NodeId node = 0; node < roll.size(); ++node) {

@@ -47,6 +47,7 @@ void await_all_told(Connection& connection) {
   const auto all_told = [](const ClusterView& view) {
     const auto told = [&](const NodeView& node) {
       if (!node.reachable || !node.status || node.status->role == msg::Status::Role::kArchive) return true;
+      if (node.status->role == msg::Status::Role::kStranger && !node.status->replica.silent()) return true;
       return node.status->progress.over() && node.status->progress.clock == view.progress().clock;
     };
     return impatient() || std::ranges::all_of(view.nodes(), told);
@@ -80,8 +81,9 @@ bool short_of_copies(Connection& connection) {
     }
     const auto thin = [](const ModuleHealth& module) { return !module.thin.empty(); };
     const auto has_log = [&](NodeId node) { return health[node].up && health[node].log_gap == 0; };
-    is_short = std::ranges::any_of(diagnose(connection.setup(), health, view.progress().saved), thin) ||
-               std::ranges::count_if(view.members(), has_log) < 2;
+    is_short =
+        std::ranges::any_of(diagnose(view.setup_with_all_nodes(), health, view.progress().saved), thin) ||
+        std::ranges::count_if(view.members(), has_log) < 2;
     return true;
   };
   connection.wait_until(counted, kTimeToTell);

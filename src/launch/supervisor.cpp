@@ -54,13 +54,13 @@ bool lacks_a_state(const ClusterView& view, const Setup& setup) {
 }
 
 // Members that are out of reach or cannot use their disks, unless they have been given up.
-std::vector<std::string> absent_members(const ClusterView& view, const Setup& setup) {
+std::vector<std::string> absent_members(const ClusterView& view) {
   constexpr Nanos kSilentAfter = 2 * kSecond;
   const ReplicaState* log = view.quorum().newest.state;
   std::vector<std::string> absent;
   for (const NodeId member : view.members()) {
     const NodeView& node = view.nodes()[member];
-    const NodeSpec& spec = setup.nodes[member];
+    const NodeSpec& spec = view.specs()[member];
     if (spec.retired || (log != nullptr && std::ranges::count(log->written_off, spec.name) > 0)) continue;
     const bool silent =
         !node.reachable || !node.status || monotonic_now() > node.sign_of_life() + kSilentAfter;
@@ -168,6 +168,7 @@ void Supervisor::follow() {
     under_way_ ? check_going() : check_start();
     steer();
     if (startup_pending_ && under_way_ && last_.progress.phase != Phase::kPreparing) record_startup();
+    remember_nodes();
     if (under_way_ && last_.progress.over()) return;
     if (under_way_ && last_.led && monotonic_now() >= next_mark_) remember_mark();
     print_notes();
@@ -196,7 +197,7 @@ void Supervisor::look() {
     }
     last_.held_up =
         !last_.led || last_.progress.reopening || (last_.progress.over() ? !under_way_ : !last_.clocked);
-    if (last_.held_up) last_.absent = absent_members(view, setup_);
+    if (last_.held_up) last_.absent = absent_members(view);
     last_.nodes_reachable = std::ranges::count(view.nodes(), true, &NodeView::reachable);
     for (const NodeId member : view.members()) {
       const NodeView& node = view.nodes()[member];
@@ -342,6 +343,26 @@ void Supervisor::remember_mark() {
   }
 }
 
+// Readers of the input log name its nodes by the folder's setup.
+void Supervisor::remember_nodes() {
+  std::optional<msg::Roster> roster;
+  connection_.with_client([&](Client& client) {
+    const auto& later = client.cluster().later_roster();
+    if (later && later->generation == setup_.generation && later->nodes.size() > nodes_remembered_)
+      roster = later;
+  });
+  if (!roster) return;
+  nodes_remembered_ = roster->nodes.size();
+  try {
+    // The folder may have been renamed, and another run given its name.
+    if (RunFolder present = RunFolder::open(folder_.path()); present.setup()->id == setup_.id)
+      present.adopt(*roster);
+  } catch (const std::runtime_error& error) {
+    line_.note(
+        fmt::format("the folder lacks the added nodes until `myelin stop` or `resume`: {}", error.what()));
+  }
+}
+
 void Supervisor::remember_end() {
   RunManifest manifest = folder_.manifest();
   const std::string end = std::to_string(end_);
@@ -406,7 +427,8 @@ void Supervisor::report() {
       stranded_ = stranded_module(view, setup_);
       lacks_state_ = lacks_a_state(view, setup_);
     }
-    if (!view.health().empty() || view.leader() == kNoNode) trouble_ = trouble(view, setup_);
+    if (!view.health().empty() || view.leader() == kNoNode)
+      trouble_ = trouble(view, view.setup_with_all_nodes());
     view.survey(!under_way_ || now >= next_survey_);
     given_up = describe_given_up(view);
   });

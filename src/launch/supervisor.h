@@ -69,6 +69,7 @@ class Supervisor {
   void order(const msg::Resume& resume);
   void remember_end();
   void remember_mark();
+  void remember_nodes();
   void await_steps();
   void stop();
   void withdraw();
@@ -102,6 +103,7 @@ class Supervisor {
   bool startup_pending_;
   std::uint64_t noted_clock_ = 0;
   Nanos next_survey_ = 0;
+  std::size_t nodes_remembered_ = setup_.own_nodes();
   Nanos next_mark_ = 0;
   std::string trouble_;
   std::string stranded_;

@@ -8,6 +8,7 @@
 #include "protocol/checks.h"
 #include "store/layout.h"
 #include "store/module_files.h"
+#include "store/node_files.h"
 
 namespace myelin {
 namespace {
@@ -30,6 +31,12 @@ bool carries_ticks(const Message& message) {
          std::holds_alternative<msg::StatePiece>(message) || std::holds_alternative<msg::FileCopy>(message);
 }
 
+// The sender of these need not be among the run's nodes, as far as this one knows.
+bool is_about_newcomers(const Message& message) {
+  return std::holds_alternative<msg::Volunteer>(message) ||
+         std::holds_alternative<msg::RosterRequest>(message) || std::holds_alternative<msg::Roster>(message);
+}
+
 }  // namespace
 
 CurrentRun::CurrentRun(Host& host, const NodeIdentity& identity, StoredRuns& stored)
@@ -38,7 +45,7 @@ CurrentRun::CurrentRun(Host& host, const NodeIdentity& identity, StoredRuns& sto
 }
 
 bool CurrentRun::admits(Peer from, const Envelope& envelope) {
-  const auto& [run, message, generation] = envelope;
+  const auto& [run, message, generation, nodes] = envelope;
   if (in(run) == nullptr) return true;
   const Blueprint& own = *participant_->blueprint();
   if (steers(message) && generation != own.generation) {
@@ -53,19 +60,30 @@ bool CurrentRun::admits(Peer from, const Envelope& envelope) {
   // Its record may go on past the founding with other ticks.
   const auto* items = std::get_if<msg::Items>(&message);
   if (items != nullptr && items->generation < own.generation) return false;
-  check_message(own, message);
+  if (steers(message) && nodes > own.nodes.size() && !is_client(from)) {
+    if (!participant_->knows_nodes(nodes)) {
+      request_roster(from, run);
+      return false;
+    }
+    run_host_->follow(identity_.names, *participant_->blueprint());
+  }
+  check_message(*participant_->blueprint(), message);
   return true;
 }
 
 void CurrentRun::receive(Peer from, Envelope& envelope) {
-  auto& [run, message, generation] = envelope;
+  auto& [run, message, generation, nodes] = envelope;
   const bool current = in(run) != nullptr;
   if (auto* open = std::get_if<msg::Open>(&message))
     return receive({{from, run}, std::move(*open), generation});
   if (const auto* claim = std::get_if<msg::Claim>(&message)) return receive({from, run}, *claim);
   if (std::holds_alternative<msg::SetupRequest>(message)) return current ? send_setup(from) : void();
-  if (const auto* ended = std::get_if<msg::Ended>(&message))
-    return current ? tenure_.hear({generation, *ended}) : void();
+  if (const auto* ended = std::get_if<msg::Ended>(&message)) {
+    if (!current) return;
+    tenure_.hear({generation, {ended->entries, ended->clock}});
+    return ended->dispersed && ended->clock == participant_->progress().clock ? shelve() : void();
+  }
+  if (is_about_newcomers(message)) return current ? hear_of_newcomers(from, message) : void();
   // The pieces of a log are in memory, whatever has become of the disk.
   const bool for_snapshot =
       current && !is_client(from) && std::holds_alternative<msg::ParcelRequest>(message);
@@ -87,13 +105,31 @@ void CurrentRun::receive(Peer from, Envelope& envelope) {
   if (const auto sender = run_host_->in_run(from)) participant_->receive(*sender, message);
 }
 
+void CurrentRun::hear_of_newcomers(Peer from, Message& message) {
+  MYELIN_WELL_FORMED(!is_client(from));
+  if (const auto* volunteer = std::get_if<msg::Volunteer>(&message))
+    return participant_->receive(*volunteer, identity_.names[from] == volunteer->node.name);
+  if (auto* roster = std::get_if<msg::Roster>(&message)) return participant_->receive(std::move(*roster));
+  host_.send(from, Channel::kUrgent,
+             encode_envelope({participant_->id(), msg::Roster::of(*participant_->blueprint())}));
+}
+
+void CurrentRun::request_roster(NodeId from, RunId run) {
+  if (host_.now() < request_roster_at_) return;
+  request_roster_at_ = host_.now() + kSetupRequestGap;
+  host_.send(from, Channel::kUrgent, encode_envelope({run, msg::RosterRequest{}}));
+}
+
 void CurrentRun::hear_of_other_run(Peer from, const Envelope& envelope) {
-  const auto& [run, message, generation] = envelope;
+  const auto& [run, message, generation, nodes] = envelope;
   if (joining_ || is_client(from)) return;
   const auto* invite = std::get_if<msg::Invite>(&message);
-  if (steers(message)) refounding_.tell_of_end(from, run);
+  const bool is_elsewhere = running() || claimed() || (shelved_ == run && claimant() != run);
+  if (steers(message)) refounding_.tell_of_end(from, run, is_elsewhere);
+  if (draining_) return;
   if (refounding_.left() == run || (declined_.run == run && generation <= declined_.generation)) return;
-  const bool free = !participant_ || (invite != nullptr && invite->running && !running() && !kept());
+  const bool free =
+      (!participant_ && shelved_ == 0) || (invite != nullptr && invite->running && !running() && !kept());
   // A node that reports may have just restarted, and then hands the setup to nobody.
   if (free && !std::holds_alternative<msg::Reports>(message)) request_setup(from, run);
 }
@@ -113,7 +149,10 @@ Nanos CurrentRun::poll() {
   // Without a leader, all that it knows came from the disk.
   if (participant_ && outdated_ && !joining_ && !participant_->informed()) reload(participant_->id());
   if (participant_ && !joining_ && participant_->worth_reloading()) reload(participant_->id());
+  if (draining_) shelve();
   if (!participant_) return joining_ ? kNever : refounding_.left_until();
+  run_host_->follow(identity_.names, *participant_->blueprint());
+  participant_->set_draining(draining_);
   if (participant_->in_progress()) claim_.reset();
   if (missed_end()) {
     Message stop = msg::Stop{tenure_.ended().at.clock};
@@ -141,6 +180,15 @@ std::string CurrentRun::occupation() const {
   return fmt::format("another run is in progress{} (its id is {})",
                      running() ? "" : ", though halted: resume or stop it",
                      layout::run_folder(participant_->id()));
+}
+
+msg::Occupant CurrentRun::occupant() const {
+  using Kind = msg::Occupant::Kind;
+  if (!running() && !kept()) return {claimant() != 0 ? Kind::kUndecided : Kind::kNone, claimant()};
+  const Kind kind = running()                           ? Kind::kRunning
+                    : occupation().empty() || claimed() ? Kind::kUndecided
+                                                        : Kind::kHalted;
+  return {kind, participant_->id(), participant_->blueprint()->label};
 }
 
 void CurrentRun::receive(const Asker& asker, const msg::Claim& claim) {
@@ -174,7 +222,7 @@ void CurrentRun::receive(OpenRequest request) {
   if (std::string refusal = occupation(); !refusal.empty()) return reply(asker, std::move(refusal));
   if (kept()) return;  // the command asks again
   // A command opens each node once, so no other node may take this one away from it.
-  if (claimed() && !is_client(asker.peer)) return;
+  if (claimant() != 0 && claimant() != asker.run && !is_client(asker.peer)) return;
   if (claimant() != 0 && claimant() != asker.run && is_client(asker.peer)) {
     if (host_.now() < claim_->since + kTimeToHear) return;  // of its end, or the end of its command
     return reply(asker, "another run is starting");
@@ -258,6 +306,7 @@ void CurrentRun::join(std::optional<Asker> asker, std::function<Joined(Files&)> 
           if (std::exchange(measured_, joined.run->id) != joined.run->id) host_.forget_peak_memory();
           tenure_ = std::move(joined.tenure);
           joined_at_ = host_.now();
+          shelved_ = 0;
           founder_ = joined.founding;
           spdlog::info("taking part in run {}", layout::run_folder(joined.run->id));
           run_host_.emplace(host_, identity_.names, *joined.run);
@@ -281,6 +330,20 @@ void CurrentRun::end_joining() {
 void CurrentRun::leave(RunId run) {
   if (in(run) != nullptr) participant_->leave();
   abandon(run);
+}
+
+// A leader that stayed would take the nodes that have gone to other work for failed, and replace them.
+void CurrentRun::shelve() {
+  if (!participant_ || joining_ || running() || kept() || claimed()) return;
+  shelved_ = participant_->id();
+  leave(shelved_);
+  joining_ = true;
+  after_writes(host_, lifeline_, [this] {
+    join(std::nullopt, [](Files& files) {
+      write_current_run(files, 0);
+      return Joined{};
+    });
+  });
 }
 
 void CurrentRun::abandon(RunId run) {

@@ -31,6 +31,10 @@ class CurrentRun {
   RunId left() const { return refounding_.left(); }
   const Tenure& tenure() const { return tenure_; }
   archive::OpenRun open() const;
+  // The run that keeps this node from others.
+  msg::Occupant occupant() const;
+  // The node then asks to leave a live run, leaves one that is over, and follows no invitation.
+  void set_draining(bool draining) { draining_ = draining; }
 
  private:
   struct Asker {
@@ -53,6 +57,8 @@ class CurrentRun {
   bool missed_end() const { return participant_ && tenure_.missed_end(participant_->progress()); }
   bool running() const { return participant_ && participant_->in_progress() && !missed_end(); }
 
+  void hear_of_newcomers(Peer from, Message& message);
+  void request_roster(NodeId from, RunId run);
   void hear_of_other_run(Peer from, const Envelope& envelope);
   void receive(OpenRequest request);
   void receive(const Asker& asker, const msg::Claim& claim);
@@ -69,6 +75,7 @@ class CurrentRun {
   void join(std::optional<Asker> asker, std::function<Joined(Files&)> work);
   void end_joining();
   void leave(RunId run);
+  void shelve();
   void request_setup(NodeId from, RunId run);
   void send_setup(Peer to);
 
@@ -79,6 +86,8 @@ class CurrentRun {
   std::optional<Participant> participant_;
   Tenure tenure_;
   RunGeneration declined_;
+  RunId shelved_ = 0;  // it is over, and left to the repair of stored runs
+  bool draining_ = false;
   Nanos joined_at_ = 0;
   RunId measured_ = 0;    // whose memory the process's peak is
   bool founder_ = false;  // it joined at the run's launch, and has not restarted
@@ -89,6 +98,7 @@ class CurrentRun {
   bool outdated_ = false;  // the disk may have more of the run than the participant has
   std::optional<OpenRequest> deferred_;
   Nanos request_setup_at_ = INT64_MIN;
+  Nanos request_roster_at_ = INT64_MIN;
   NodeId asked_for_setup_ = kNoNode;
   bool sending_setup_ = false;
   Lifeline lifeline_;

@@ -31,7 +31,10 @@ void check_can_join(const Setup& setup, const NodeIdentity& identity, bool found
   const std::set<std::string_view> known(identity.names.begin(), identity.names.end());
   for (const NodeSpec& node : setup.nodes) {
     if (known.contains(node.name)) continue;
-    throw RunError(fmt::format("its cluster file lacks {}: start it again with the present file", node.name));
+    throw RunError(
+        fmt::format("its cluster file lacks {}: start it again with the present file, or give that to "
+                    "`myelin cluster up`",
+                    node.name));
   }
 }
 
@@ -96,6 +99,12 @@ Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const 
   if (generation != setup.generation && has_other_generation(files, setup)) return {};
   if (setup.generation != 0 && !read_setup(files, run)) presume_foundings_missed(files, setup);
   enter_generation(files, run, msg::Roster::of(setup));
+  // Either side may have missed nodes that joined the live run.
+  if (const auto own = read_setup(files, run); own && own->nodes.size() > setup.nodes.size()) {
+    setup.nodes = own->nodes;
+  } else if (own && own->nodes.size() < setup.nodes.size()) {
+    extend_roster(files, run, msg::Roster::of(setup));
+  }
   const auto name_of = [&](NodeId node) { return setup.nodes[node].name; };
   const bool member = std::ranges::count(setup.plan.members, identity.names[identity.id], name_of) > 0;
   const bool founding = open.founding && is_untouched(files, setup, member);

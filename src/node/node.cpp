@@ -5,6 +5,7 @@
 
 #include "archive/inspection.h"
 #include "archive/service.h"
+#include "node/availability.h"
 #include "node/current_run.h"
 #include "node/inspection_server.h"
 #include "node/stored_runs.h"
@@ -31,7 +32,7 @@ class NodeActor final : public Node {
 
   void receive(Peer from, ByteView bytes) override {
     Envelope envelope = decode_envelope(bytes, is_client(from) ? kMaxClientValues : kMaxValues);
-    const auto& [run, message, generation] = envelope;
+    const auto& [run, message, generation, nodes] = envelope;
     if (const auto* stored = std::get_if<msg::Archive>(&message))
       return archive_.receive(from, run, stored->message);
     if (const auto* ping = std::get_if<msg::Ping>(&message)) return surveyor_.receive(from, *ping);
@@ -41,6 +42,7 @@ class NodeActor final : public Node {
       return;
     }
     if (std::holds_alternative<msg::CallOff>(message) && is_client(from)) return call_off(from, run);
+    if (availability_.receive(from, envelope)) return;
     if (!current_.admits(from, envelope)) return;
     if (is_client(from) && host_.disk_hangs() && needs_the_disk(run, message)) return;
     if (const auto* request = std::get_if<msg::StatusRequest>(&message)) return describe(from, run, *request);
@@ -54,12 +56,14 @@ class NodeActor final : public Node {
 
   void disconnected(Peer peer) override {
     current_.disconnected(peer);
+    availability_.disconnected(peer);
     stored_.disconnected(peer);
     large_.disconnected(peer);
   }
 
   Nanos poll() override {
     const Nanos wake = std::min({current_.poll(), surveyor_.poll(), stored_.poll(), large_.poll()});
+    availability_.poll();
     const archive::Service::Stage stage{progress() != nullptr ? progress()->entries : 0, settled()};
     return std::min(wake, archive_.poll(current_.open(), stage));
   }
@@ -128,7 +132,7 @@ class NodeActor final : public Node {
   }
 
   Host& host_;
-  const NodeIdentity identity_;
+  NodeIdentity identity_;
   LargeMessages large_{host_};
   StoredRuns stored_{host_};
   CurrentRun current_{host_, identity_, stored_};
@@ -137,6 +141,7 @@ class NodeActor final : public Node {
                             machines_of(identity_),
                             {.leave = [this](RunId run) { current_.abandon(run); },
                              .repaired = [this](RunId run) { current_.note_repair(run); }}};
+  Availability availability_{host_, identity_, current_, archive_};
   InspectionServer inspections_{host_, std::bind_front(&NodeActor::repair, this)};
   Surveyor surveyor_{host_, identity_.id, identity_.names, identity_.threads};
   std::optional<RunId> called_off_;  // by the last `stop`

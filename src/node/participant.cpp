@@ -69,6 +69,10 @@ void Participant::from_node(NodeId from, Message& message) {
                    MYELIN_WELL_FORMED(reports.reports.front().usage.node == from);
                    reports.to_relay ? reporter_.relay(from, reports) : member_.receive(from, reports);
                  },
+                 [&](const msg::Standing& standing) {
+                   if (Membership* membership = member_.membership()) membership->receive(from, standing);
+                 },
+                 [&](msg::Departure& departure) { roster_.receive(std::move(departure)); },
                  [&](const msg::ClockProbe& probe) { member_.receive(from, probe); },
                  [&](const msg::LinkProbe& probe) { reporter_.links().receive(from, probe); },
                  [&](const msg::StatePiece& piece) { to_tail(piece); },
@@ -100,6 +104,31 @@ void Participant::hear(NodeId from, msg::Bulletin& bulletin) {
     copy->hear(source);
     copy->fetch_from(source.node);
   }
+}
+
+void Participant::receive(const msg::Volunteer& volunteer, bool at_first_hand) {
+  context_.update_now();
+  if (Membership* membership = member_.membership()) membership->receive(volunteer);
+  for (const NodeId member : context_.members) {
+    if (at_first_hand && member != context_.self) context_.send(member, volunteer);
+  }
+}
+
+bool Participant::knows_nodes(std::size_t nodes) {
+  roster_.note_in_use(nodes);
+  add_nodes();
+  return context_.run->nodes.size() >= nodes;
+}
+
+void Participant::add_nodes() {
+  if (auto longer = roster_.take_due()) {
+    context_.add_nodes(std::move(longer));
+    member_.add_nodes();
+  }
+}
+
+std::optional<std::string> Participant::next_recruit() {
+  return member_.membership() != nullptr ? member_.membership()->next_recruit() : std::nullopt;
 }
 
 void Participant::disconnected(Peer peer) {
@@ -156,6 +185,10 @@ Nanos Participant::poll() {
 }
 
 void Participant::poll_parts() {
+  roster_.poll();
+  if (member_.membership() != nullptr && member_.membership()->newcomer_is_stored())
+    roster_.note_in_use(context_.run->nodes.size() + 1);
+  add_nodes();
   const bool report_due = reporter_.due(synced());
   member_.poll();
   hear_own_ledger();
@@ -344,7 +377,7 @@ void Participant::describe(const msg::StatusRequest& request, msg::Status& statu
   status.leader = reporter_.leader();
   status.trouble = trouble();
   const Blueprint& run = *context_.run;
-  if (run.generation > request.generation) status.roster = msg::Roster::of(run);
+  if (request.lacks_roster_of(run)) status.roster = msg::Roster::of(run);
   status.replica = {.generation = run.generation};
   member_.describe(request, status);
   if (reporter_.informed()) return;

@@ -6,6 +6,7 @@
 #include "node/record_server.h"
 #include "node/reporter.h"
 #include "node/reserve.h"
+#include "node/roster_keeper.h"
 #include "node/tail_memory.h"
 
 namespace myelin {
@@ -25,6 +26,13 @@ class Participant {
   // So that the run can be read after the node has left it.
   void leave();
   void retire(NodeId node) { member_.retire(node); }
+  // Another node counts so many in the run. If that is false, this one needs the roster.
+  bool knows_nodes(std::size_t nodes);
+  void receive(msg::Roster roster) { roster_.receive(std::move(roster)); }
+  void receive(const msg::Volunteer& volunteer, bool at_first_hand);
+  std::optional<std::string> next_recruit();
+  void set_draining(bool draining) { roster_.set_draining(draining); }
+  const msg::Departure& departure() const { return roster_.departure(); }
 
   RunId id() const { return context_.run->id; }
   const std::shared_ptr<const Blueprint>& blueprint() const { return context_.run; }
@@ -46,6 +54,7 @@ class Participant {
 
   void from_node(NodeId from, Message& message);
   void hear(NodeId from, msg::Bulletin& bulletin);
+  void add_nodes();
   void hear_own_ledger();
   Copy* copy_of(ModuleId module);
   Copy& open_copy(ModuleId module);
@@ -73,6 +82,7 @@ class Participant {
   FileServer file_server_{context_, copies_};
   Mender mender_{context_};
   Reporter reporter_;
+  RosterKeeper roster_{context_};
 
   TailMemory memory_{context_};
   std::vector<ModuleId> reserved_;  // by the placement

@@ -153,16 +153,17 @@ void RefoundingServer::pass_on_end(Peer to, RunId run, const EndNotice& ended) {
   if (may_tell(to)) host_.send(to, Channel::kUrgent, ended.message(run));
 }
 
-void RefoundingServer::tell_of_end(Peer to, RunId run) {
+void RefoundingServer::tell_of_end(Peer to, RunId run, bool dispersed) {
   if (!may_tell(to)) return;
   lifeline_.on_disk(
       host_, DiskLane::kArchive,
       [run, last = last_told_.first == run ? last_told_.second : EndNotice()](Files& files) {
         return read_end(files, run, last);
       },
-      [this, to, run](const std::optional<EndNotice>& end, const std::string& /*error*/) {
+      [this, to, run, dispersed](std::optional<EndNotice> end, const std::string& /*error*/) {
         if (!end) return;
         last_told_ = {run, *end};
+        end->at.dispersed = dispersed;
         host_.send(to, Channel::kUrgent, end->message(run));
       });
 }

@@ -26,7 +26,7 @@ class RefoundingServer {
   // Of the run that the node joins. It stands in for the file, if that is damaged later.
   void keep_spare(std::shared_ptr<const Setup> setup) { spare_ = std::move(setup); }
   // For a node that still steers a run which this one is not in.
-  void tell_of_end(Peer to, RunId run);
+  void tell_of_end(Peer to, RunId run, bool dispersed = false);
   // The same for one that this node is in.
   void pass_on_end(Peer to, RunId run, const EndNotice& ended);
 

@@ -55,7 +55,15 @@ class RunTickHost final : public TickHost {
 }  // namespace
 
 RunPeers::RunPeers(const std::vector<std::string>& peers, const Setup& run)
-    : peers_(run.nodes.size(), kNoNode), nodes_(peers.size(), kNoNode) {
+    : peers_(std::max<std::size_t>(run.nodes.size(), kMaxNodes)), nodes_(kMaxNodes) {
+  std::ranges::fill(peers_, kNoNode);
+  std::ranges::fill(nodes_, kNoNode);
+  follow(peers, run);
+}
+
+void RunPeers::follow(const std::vector<std::string>& peers, const Setup& run) {
+  const std::size_t names = peers.size() + run.nodes.size();
+  if (std::exchange(names_matched_, names) == names) return;
   std::map<std::string_view, NodeId> by_name;
   for (NodeId node = 0; node < run.nodes.size(); ++node) by_name[run.nodes[node].name] = node;
   for (Peer peer = 0; peer < peers.size(); ++peer) {
@@ -68,7 +76,8 @@ RunPeers::RunPeers(const std::vector<std::string>& peers, const Setup& run)
 
 std::optional<Peer> RunPeers::in_run(Peer peer) const {
   if (is_client(peer)) return peer;
-  return nodes_[peer] == kNoNode ? std::nullopt : std::optional(nodes_[peer]);
+  const NodeId node = nodes_[peer];
+  return node == kNoNode ? std::nullopt : std::optional(node);
 }
 
 void RunHost::send(Peer to, Channel channel, Bytes message) {

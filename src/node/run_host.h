@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "platform/host.h"
@@ -12,14 +13,17 @@ class RunPeers {
  public:
   // `peers` are the names of the nodes that the host reaches.
   RunPeers(const std::vector<std::string>& peers, const Setup& run);
+  // Both may have grown. Other threads go on reading meanwhile.
+  void follow(const std::vector<std::string>& peers, const Setup& run);
 
   std::optional<Peer> in_run(Peer peer) const;
   // kNoNode for a node that has left the cluster.
-  Peer in_cluster(Peer node) const { return is_client(node) ? node : peers_[node]; }
+  Peer in_cluster(Peer node) const { return is_client(node) ? node : peers_[node].load(); }
 
  private:
-  std::vector<Peer> peers_;    // by the run's number
-  std::vector<NodeId> nodes_;  // by peer; kNoNode for one that the run does not have
+  std::vector<std::atomic<Peer>> peers_;    // by the run's number
+  std::vector<std::atomic<NodeId>> nodes_;  // by peer; kNoNode for one that the run does not have
+  std::size_t names_matched_ = 0;
 };
 
 // A host whose nodes are numbered as one run numbers them, whatever the cluster file has become since.
@@ -29,6 +33,7 @@ class RunHost final : public Host {
       : host_(host), peers_(std::make_shared<RunPeers>(peers, run)) {}
 
   std::optional<Peer> in_run(Peer peer) const { return peers_->in_run(peer); }
+  void follow(const std::vector<std::string>& peers, const Setup& run) { peers_->follow(peers, run); }
   bool retired(NodeId node) const { return peers_->in_cluster(node) == kNoNode; }
 
   // What is sent to a node that has left the cluster is lost.
@@ -55,7 +60,7 @@ class RunHost final : public Host {
 
  private:
   Host& host_;
-  std::shared_ptr<const RunPeers> peers_;
+  std::shared_ptr<RunPeers> peers_;
 };
 
 }  // namespace myelin

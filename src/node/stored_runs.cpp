@@ -74,10 +74,10 @@ void StoredRuns::describe(Peer client, RunId run, const msg::StatusRequest& requ
   constexpr std::size_t kMostAtOnce = 128;
   if (describing_ >= kMostAtOnce) return;
   ++describing_;
-  auto make = [generation = request.generation, status = std::move(status)](const StoredRun* stored) mutable {
+  auto make = [request, status = std::move(status)](const StoredRun* stored) mutable {
     status.replica = stored == nullptr ? ReplicaState{ReplicaState::Log::kNone} : stored->replica(0);
     if (stored != nullptr) {
-      if (const Setup& setup = stored->setup(); setup.generation > generation)
+      if (const Setup& setup = stored->setup(); request.lacks_roster_of(setup))
         status.roster = msg::Roster::of(setup);
       status.role = msg::Status::Role::kArchive;
       status.progress = stored->progress();

@@ -38,6 +38,15 @@ struct LinkConditions {
   bool delays() const { return delay + jitter > 0; }
 };
 
+inline constexpr unsigned kMaxNodes = 4096;
+
+struct Address {
+  std::string host;
+  std::uint16_t port = 0;  // 0: the node has left the cluster
+  std::string name;        // of the node that must answer there
+  bool operator==(const Address&) const = default;
+};
+
 class Host {
  public:
   virtual ~Host() = default;
@@ -64,6 +73,8 @@ class Host {
   // Grows as parts of a message come, so that a slow link need not pass for silence. A new connection
   // counts from 0.
   virtual std::uint64_t bytes_received(Peer /*from*/, Channel /*channel*/) { return 0; }
+  // Makes that node the next Peer, and says whether it could.
+  virtual bool add_peer(const Address& /*address*/) { return false; }
   // Applies to all later messages.
   virtual void impair_links(const LinkConditions& conditions) = 0;
   // How many packets were sent a second time, as a host may do while its network loses some.

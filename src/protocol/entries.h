@@ -160,7 +160,9 @@ struct Note {
   std::optional<NodeStanding> standing;
   std::vector<NodeId> members;
   bool founding = false;  // every former member has taken part in it, or has been given up
-  MYELIN_FIELDS(saved, text, standing, members, founding)
+  std::optional<Newcomer> newcomer;
+  std::optional<std::vector<NodeId>> draining;  // from now on
+  MYELIN_FIELDS(saved, text, standing, members, founding, newcomer, draining)
 };
 
 }  // namespace entry

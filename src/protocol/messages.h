@@ -11,6 +11,7 @@
 #include "protocol/inspection.h"
 #include "protocol/pages.h"
 #include "protocol/refounding_messages.h"
+#include "protocol/sharing_messages.h"
 #include "protocol/survey_messages.h"
 
 namespace myelin {
@@ -475,7 +476,12 @@ struct StatusRequest {
   std::int64_t notes_from = INT64_MAX;  // an entry of the input log
   // If not 0, the node answers from its disk, as if that many entries of its log were marked as committed.
   std::int64_t adopted = 0;
-  MYELIN_FIELDS(sent, placement_version, with_health, with_survey, generation, notes_from, adopted)
+  std::uint32_t nodes = UINT32_MAX;  // that the asker knows `generation` to have
+  MYELIN_FIELDS(sent, placement_version, with_health, with_survey, generation, notes_from, adopted, nodes)
+
+  bool lacks_roster_of(const Setup& setup) const {
+    return std::pair(setup.generation, setup.own_nodes()) > std::pair(generation, nodes);
+  }
 };
 
 // What the input log has said of a failure, a recovery or a move.
@@ -514,7 +520,7 @@ struct Status {
   bool surveying = false;
   ReplicaState replica;           // damage may have put its entries beyond `progress`
   std::string trouble;            // with its own disk
-  std::optional<Roster> roster;   // if it is of a later generation than the asker's
+  std::optional<Roster> roster;   // if it is later than the asker's
   bool awaits_order = false;      // a command has taken it out of the run, and may bring it back
   std::vector<LoggedNote> notes;  // the first of those that were asked for
   std::int64_t notes_to = 0;      // it has told all before this entry
@@ -541,13 +547,17 @@ using Message =
                  msg::FileRequest, msg::FileCopy, msg::ClockProbe, msg::StatePiece, msg::HoldingsRequest,
                  msg::Holdings, msg::Refound, msg::Dismiss, msg::Ended, msg::Inspect, msg::Inspection,
                  msg::Archive, msg::Ping, msg::LinkProbe, msg::HandOver, msg::ParcelRequest, msg::ParcelPiece,
-                 msg::KeepSteps, msg::CallOff, msg::Claim, msg::Claimed>;
+                 msg::KeepSteps, msg::CallOff, msg::Claim, msg::Claimed, msg::NodeRequest, msg::Occupancy,
+                 msg::Recruit, msg::Volunteer, msg::Standing, msg::Departure, msg::RosterRequest,
+                 msg::Roster>;
 
 struct Envelope {
   RunId run = 0;
   Message message;
   std::uint32_t generation = 0;  // of the sender's setup, in what steers a run or carries its ticks
-  MYELIN_FIELDS(run, message, generation)
+  std::uint32_t nodes = 0;       // of that setup, in what steers a run
+  static constexpr std::size_t kFixedFields = 3;
+  MYELIN_FIELDS(run, message, generation, nodes)
 };
 
 Bytes encode_envelope(const Envelope& envelope);

@@ -34,6 +34,10 @@ struct Roster {
   MYELIN_FIELDS(generation, nodes, foundings)
 
   static Roster of(const Setup& setup) { return {setup.generation, setup.roster(), setup.foundings}; }
+  // Within a generation, nodes are only added.
+  bool is_later_than(std::uint32_t other, std::size_t its_nodes) const {
+    return std::pair(generation, nodes.size()) > std::pair(other, its_nodes);
+  }
   void put_into(Setup& setup) const {
     std::tie(setup.generation, setup.nodes, setup.foundings) = fields();
     setup.stored_nodes.clear();
@@ -77,7 +81,8 @@ struct Dismiss {
 struct Ended {
   std::int64_t entries = 0;
   std::uint64_t clock = 0;
-  MYELIN_FIELDS(entries, clock)
+  bool dispersed = false;  // its nodes are going to other work, so none should stay to repair it
+  MYELIN_FIELDS(entries, clock, dispersed)
 };
 
 }  // namespace myelin::msg

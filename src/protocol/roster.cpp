@@ -36,6 +36,24 @@ void fit_nodes(Setup& setup, std::span<const NodeSpec> cluster) {
   }
 }
 
+std::vector<std::string> on_machine_of(const NodeSpec& node, std::span<const NodeSpec> nodes) {
+  std::vector<std::string> names;
+  for (const NodeSpec& other : nodes) {
+    if (other.machine == node.machine) names.push_back(other.name);
+  }
+  return names;
+}
+
+std::uint32_t machine_among(std::span<const NodeSpec> nodes, const NodeSpec& added,
+                            std::span<const std::string> on_its_machine) {
+  std::uint32_t unused = 0;
+  for (const NodeSpec& node : nodes) {
+    if (node.host == added.host || std::ranges::count(on_its_machine, node.name) > 0) return node.machine;
+    unused = std::max(unused, node.machine + 1);
+  }
+  return unused;
+}
+
 std::optional<NodeId> moved_in_with(std::span<const NodeSpec> roster, std::span<const NodeSpec> cluster,
                                     const std::string& name) {
   const auto then = std::ranges::find(roster, name, &NodeSpec::name);

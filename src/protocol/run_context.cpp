@@ -12,7 +12,8 @@ bool learns(const Blueprint& run, ModuleId module) {
 }
 
 RunContext::RunContext(Host& machine, NodeId id, std::shared_ptr<const Blueprint> blueprint)
-    : host(machine), self(id), run(std::move(blueprint)) {
+    : host(machine), self(id) {
+  state_.run = std::move(blueprint);
   update_now();
   state_.progress = initial_progress(*run);
   state_.logged_saved = progress.saved;
@@ -27,7 +28,8 @@ void RunContext::begin_poll() {
 
 void RunContext::send(Peer to, Message message, Channel channel) {
   if (to == self) return to_self_.push_back(std::move(message));
-  send_encoded(to, encode_envelope({run->id, std::move(message), run->generation}), channel);
+  send_encoded(to, encode_envelope({run->id, std::move(message), run->generation, run->own_nodes()}),
+               channel);
 }
 
 void RunContext::send_encoded(Peer to, Bytes message, Channel channel) {
@@ -36,7 +38,7 @@ void RunContext::send_encoded(Peer to, Bytes message, Channel channel) {
 }
 
 void RunContext::send(const std::vector<NodeId>& to, Message message) {
-  const Envelope envelope{run->id, std::move(message), run->generation};
+  const Envelope envelope{run->id, std::move(message), run->generation, run->own_nodes()};
   const Bytes bytes = encode_envelope(envelope);
   for (const NodeId node : to) {
     if (node == self) {

@@ -16,6 +16,8 @@ struct Blueprint : Setup {
   Wiring wiring;
   Feeds feeds;
   FailureDomains domains{nodes};
+  // The one before a node joined. What was made then still refers to it.
+  std::shared_ptr<const Blueprint> earlier;
 };
 
 // Whether any synapse into the module has a weight that changes.
@@ -31,6 +33,7 @@ inline constexpr Tick kFeedHistory = 2 * kLongestReach;
 class RunContext {
  protected:
   struct State {
+    std::shared_ptr<const Blueprint> run;
     Nanos now = 0;
     Nanos wake = kNever;
     Progress progress;
@@ -51,7 +54,8 @@ class RunContext {
 
   Host& host;
   const NodeId self;
-  const std::shared_ptr<const Blueprint> run;
+  const std::shared_ptr<const Blueprint>& run = state_.run;
+  void add_nodes(std::shared_ptr<const Blueprint> longer) { state_.run = std::move(longer); }
 
   // --- Local time.
   const Nanos& now = state_.now;  // at which the present message, entry or poll began

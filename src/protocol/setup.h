@@ -85,6 +85,27 @@ struct Founding {
 // How much of the history of generation `from` is also that of `to`. None, if it is not among its ancestors.
 Founding inherited(std::span<const Founding> foundings, std::uint32_t from, std::uint32_t to);
 
+// What users are told of a run on a cluster.
+struct RunLabel {
+  std::string name;
+  std::string user;
+  std::string started;  // in UTC, as ISO 8601. Empty in a run that has no label
+  std::string model;
+  MYELIN_FIELDS(name, user, started, model)
+};
+
+// A run's share of its cluster.
+struct Allotment {
+  static constexpr std::size_t kMostExtra = 2;
+
+  std::uint32_t nodes = 0;     // how many it should have that work; 0 for all
+  std::vector<NodeSpec> pool;  // those that it left to other runs, and asks if it falls short
+  MYELIN_FIELDS(nodes, pool)
+
+  // For a node that has been added to the cluster since.
+  bool has_room(std::size_t working) const { return nodes == 0 || working < nodes + kMostExtra; }
+};
+
 struct Setup {
   RunId id = 0;
   std::uint32_t numerics = 0;
@@ -95,13 +116,16 @@ struct Setup {
   // Whether nodes get this setup without its synapse lists, and each module's holders get those. Not so in a
   // run that was begun in store format 1.
   bool lists_apart = false;
-  // Rises each time that the input log is founded anew, which may add nodes at the end.
+  // Rises each time that the input log is founded anew, which may add nodes at the end. So may a live run.
   std::uint32_t generation = 0;
   std::vector<Founding> foundings;
   // In a client that has fitted `nodes` to the cluster file: the run's own, as they are stored. The rest of
   // `nodes` are the cluster's outsiders, which may hold copies of its record.
   std::vector<NodeSpec> stored_nodes;
-  MYELIN_FIELDS(id, numerics, model, nodes, plan, options, lists_apart, generation, foundings)
+  RunLabel label{};
+  Allotment allotment{};
+  MYELIN_FIELDS(id, numerics, model, nodes, plan, options, lists_apart, generation, foundings, label,
+                allotment)
 
   const std::vector<NodeSpec>& roster() const { return stored_nodes.empty() ? nodes : stored_nodes; }
   NodeId own_nodes() const { return roster().size(); }

@@ -70,6 +70,12 @@ struct SavedDigest {
   MYELIN_FIELDS(tick, digest)
 };
 
+struct Newcomer {
+  NodeId number = 0;
+  NodeSpec node;
+  MYELIN_FIELDS(number, node)
+};
+
 struct Progress {
   std::int64_t entries = 0;  // applied so far: of two Progress, the one with more is newer
   Phase phase = Phase::kPreparing;
@@ -89,9 +95,13 @@ struct Progress {
   bool reopening = false;  // it has been over, and has not started again yet
   // How many of the last entries follow the run's end, with no start, tick or input since.
   std::int64_t upkeep = 0;
+  std::optional<Newcomer> newcomer;  // the last node to join the live run
+  std::vector<NodeId> draining;      // they get no work, and hand over what they have
   MYELIN_FIELDS(entries, phase, clock, origin, hold, end, saved, sealed, lateness_us, totals, failure,
-                last_digests, former_members, reopening, upkeep)
+                last_digests, former_members, reopening, upkeep, newcomer, draining)
 
+  bool is_draining(NodeId node) const { return std::ranges::count(draining, node) > 0; }
+  bool awaits_newcomer(std::size_t nodes) const { return newcomer && newcomer->number >= nodes; }
   bool over() const { return phase == Phase::kFinished || phase == Phase::kFailed; }
   // The entries that belong to the record. An ended run is read from any two members, and with one of their
   // disks old, neither need have the upkeep.

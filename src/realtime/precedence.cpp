@@ -29,12 +29,13 @@ void Precedence::choose_leaders() {
   std::iota(order.begin(), order.end(), 0);
   const auto work_of = [&](ModuleId module) { return std::fmax(run.plan.work[module], 0); };
   std::ranges::stable_sort(order, std::greater(), work_of);
-  std::vector<double> led(run.nodes.size());
+  std::map<NodeId, double> led;
+  // Nodes that have joined since are not in this setup.
+  const auto power_of = [&](NodeId node) { return run.nodes[node < run.nodes.size() ? node : 0].power(); };
   leaders_.resize(order.size());
   for (const ModuleId module : order) {
     const auto load_with_it = [&](const Holder& holder) {
-      return std::pair(!holder.computes,
-                       (led[holder.node] + work_of(module)) / run.nodes[holder.node].power());
+      return std::pair(!holder.computes, (led[holder.node] + work_of(module)) / power_of(holder.node));
     };
     leaders_[module] = std::ranges::min(view_.placement->holders[module], {}, load_with_it).node;
     led[leaders_[module]] += work_of(module);

@@ -68,7 +68,7 @@ class TickContext {
   std::vector<Track> projected{run->wiring.modules.size()};
   std::vector<Track> actuated{run->model.actuators.size()};
 
-  FrameEchoes round_trips{run->nodes.size()};
+  FrameEchoes round_trips{std::max<std::size_t>(run->nodes.size(), kMaxNodes)};  // nodes may join the run
   RunningFigures figures;
   std::atomic<bool> frames_left = false;  // that were due, but too many for one message
 

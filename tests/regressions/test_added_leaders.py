@@ -1,14 +1,13 @@
 """A robot keeps its connection while machines are added to the cluster."""
 
 import myelin
-import pytest
 from commands import await_verified, in_background, within
 from harness import PATIENCE_S, wait_until
 from lab import Lab
 from small_models import ring, sensor
 from test_log_returns import in_lock_step
 from test_lost_setups import resume
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 SAMPLE = {"range": [1.0] * 32}
 
@@ -49,11 +48,10 @@ def test_a_kept_connection_steps_on_when_a_machine_that_was_added_leads(cli):
     robot.close()
 
 
-@pytest.mark.xfail(raises=BrokenPromise, strict=True, reason="a connection never learns of added machines")
 def test_a_kept_connection_steps_on_when_every_machine_has_been_replaced(cli):
     robot = connect_and_move(Lab(cli, 6), (0, 1, 3), (0, 3, 4), (3, 4, 5))
     step = in_background(robot.step, 100, SAMPLE)
-    stepped = within(5, step.done) and step.exception() is None
+    stepped = within(PATIENCE_S, step.done) and step.exception() is None
     robot.close(flush=False)
     wait_until(step.done, "the step ends")
     with promise():

@@ -58,7 +58,7 @@ def test_of_two_clusters_that_share_a_node_one_runs(cli):
     begun = start_together(lab, launch("a", ENDLESS, "a.toml"), launch("b", ENDLESS, "b.toml"))
     with promise():
         (refused,) = wait_until(lambda: [each for each in begun if each.process.poll()], "one is refused")
-        assert "n3 refuses the run: another run" in refused.stderr()
+        assert "n3: another run" in refused.stderr()
         winner, loser = "ba" if refused is begun[0] else "ab"
         cli.wait_for_saved(winner, 100)
         assert not (cli.folder / loser).exists()

@@ -21,7 +21,12 @@ def claim_network():
 
 
 class Cluster:
-    """Nodes n0, n1, ... with their data in data0, data1, ..., none of them started yet."""
+    """Nodes n0, n1, ... with their data in data0, data1, ..., none of them started yet.
+
+    A run takes all of them, unless the cluster is `shared`.
+    """
+
+    shared = False
 
     def __init__(self, myelin, size=3):
         self.myelin = myelin
@@ -35,6 +40,7 @@ class Cluster:
 
     def write(self, file, key_file):
         text = f'key_file = "{key_file}"\n'
+        text += "" if self.shared else "exclusive = true\n"
         for index in self.listed:
             host, port = self.addresses[index]
             text += f'\n[[node]]\nname = "n{index}"\naddress = "{host}:{port}"\nthreads = 1\n'

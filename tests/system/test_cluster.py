@@ -62,7 +62,7 @@ def test_busy_cluster_refuses_another_run(myelin, model, tmp_path):
     cluster = Cluster(myelin).start()
     command = start_run(myelin, cluster, model)
     result = myelin("run", model, "--out", "other", "--ticks", 50, "--cluster", cluster.file, status=1)
-    assert "refuses" in result.stderr
+    assert "another run is in progress" in result.stderr
     assert not (tmp_path / "other").exists()
 
     command.process.kill()

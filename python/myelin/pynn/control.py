@@ -9,7 +9,7 @@ from pyNN import common
 from pyNN.connectors import FixedProbabilityConnector
 
 from ..model import Model
-from ..running import MachineOptions
+from ..running import LaunchOptions
 from . import simulator
 from .blocks import Selection, block_of, write
 from .electrodes import CurrentSource
@@ -76,7 +76,7 @@ def setup(timestep: float = 1.0, min_delay: float | str = "auto", **extra: Any) 
         state.max_delay = float(snapped(extra["max_delay"]))
     state.rng_seed = int(extra.get("rng_seed", extra.get("seed")) or 0)
     state.out = os.path.join(os.getcwd(), extra["out"]) if extra.get("out") is not None else None
-    options: Any = {name: value for name, value in extra.items() if name in MachineOptions.__annotations__}
+    options: Any = {name: value for name, value in extra.items() if name in LaunchOptions.__annotations__}
     state.options = options
     state.paced = extra.get("pace") in (True, "on")
     return 0

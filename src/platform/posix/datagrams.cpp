@@ -25,6 +25,7 @@ Nanos Datagrams::least_delay(const Messages& messages) const {
 
 void Datagrams::open(NodeId node, const Route& route) {
   if (!has_socket_) return;
+  paths_end_ = std::max(paths_end_, node + 1);
   paths_[node].publish(
       std::make_unique<Path>(route, repetition_, std::bind_front(std::cref(deliver_), node)));
 }
@@ -77,7 +78,7 @@ void Datagrams::receive(std::span<std::uint8_t> packet, Nanos now) {
 
 void Datagrams::check_silence(Nanos now) {
   check_silence_at_ = kNever;
-  for (NodeId node = 0; node < paths_.size(); ++node) {
+  for (NodeId node = 0; node < paths_end_; ++node) {
     if (path_to(node) == nullptr || !path_to(node)->packets.listening()) continue;
     path_to(node)->packets.check_arrivals(overflow_to(node).messages);
     check_silence_at_ = now + PacketPath::kListenTime;

@@ -80,6 +80,7 @@ class Datagrams {
   const bool has_socket_;
   std::function<void(Peer, ByteView)> deliver_;
   std::vector<Published<Path>> paths_;  // by node
+  NodeId paths_end_ = 0;                // none has been opened from here on
   Repetition repetition_;
   Nanos check_silence_at_ = kNever;
 

@@ -110,6 +110,15 @@ std::uint64_t Network::bytes_received(Peer from, Channel channel) {
   return client == clients_.end() ? 0 : client->second->bytes_received();
 }
 
+bool Network::add_peer(const Address& address) {
+  if (addresses_.size() >= kMaxNodes) return false;
+  addresses_.push_back(address);
+  links_.emplace_back();
+  const std::lock_guard lock(errors_mutex_);
+  errors_.emplace_back();
+  return true;
+}
+
 bool Network::has_present_to_send() const {
   return std::ranges::any_of(links_, [](const auto& to_node) {
     return std::ranges::any_of(std::array{Channel::kUrgent, Channel::kBulk, Channel::kInputLog},

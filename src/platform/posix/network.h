@@ -21,6 +21,7 @@ class Network {
   void flush();
   std::size_t backlog(Peer to, Channel channel);
   std::uint64_t bytes_received(Peer from, Channel channel);
+  bool add_peer(const Address& address);
   void impair_links(const LinkConditions& conditions);
   // A node's own address.
   Endpoint local() const;

@@ -62,7 +62,7 @@ class AsioHost final : public PosixHost {
     const unsigned threads = std::max(options.compute_threads, 1U);
     jobs_.emplace(threads);
     aside_jobs_.emplace(threads, ComputePool::Priority::kLow);
-    ticks_.emplace(threads, options.cores, network_.local(), options.nodes.size(), random_(),
+    ticks_.emplace(threads, options.cores, network_.local(), kMaxNodes, random_(),
                    TickLoop::NodeThread{.post = [this](Task task) { deliver(completions_, std::move(task)); },
                                         .carry = std::bind_front(&AsioHost::carry, this),
                                         .receive = std::bind_front(&AsioHost::receive_datagram, this),
@@ -103,6 +103,7 @@ class AsioHost final : public PosixHost {
   std::uint64_t bytes_received(Peer from, Channel channel) override {
     return network_.bytes_received(from, channel);
   }
+  bool add_peer(const Address& address) override { return network_.add_peer(address); }
   void impair_links(const LinkConditions& conditions) override { network_.impair_links(conditions); }
   std::uint64_t repeated_packets() override { return ticks_ ? ticks_->repeated_packets() : 0; }
   std::string connection_error(NodeId node) override { return network_.connection_error(node); }

@@ -9,13 +9,6 @@
 
 namespace myelin {
 
-struct Address {
-  std::string host;
-  std::uint16_t port = 0;  // 0: the node has left the cluster
-  std::string name;        // of the node that must answer there
-  bool operator==(const Address&) const = default;
-};
-
 struct HostOptions {
   std::vector<Address> nodes;  // by Peer. Other processes may number them otherwise
   NodeId self = kNoNode;       // a client neither listens nor computes, and has no disk

@@ -1,0 +1,131 @@
+#include "launch/drain.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/errors.h"
+#include "client/archive_survey.h"
+#include "client/key_file.h"
+#include "client/node_poller.h"
+#include "launch/added_nodes.h"
+#include "launch/interrupts.h"
+#include "launch/this_machine.h"
+#include "model/wording.h"
+#include "store/layout.h"
+
+namespace myelin {
+namespace {
+
+// For a run to find a spare among the idle nodes, or a leader.
+constexpr Nanos kLongestObstacle = 8 * kSecond;
+constexpr Nanos kLongestStandstill = 60 * kSecond;
+constexpr auto kStoredRunLookGap = std::chrono::milliseconds(250);
+
+class NodeDrain {
+ public:
+  NodeDrain(const ClusterFile& cluster, const std::string& name)
+      : cluster_(cluster),
+        name_(name),
+        node_(std::ranges::find(cluster.nodes, name, &NodeSpec::name) - cluster.nodes.begin()) {
+    if (node_ == cluster.nodes.size())
+      throw InputError(cluster.file.string() + ": " + unknown_name("node", name, names_of(cluster.nodes)));
+  }
+
+  msg::Occupancy tell(msg::Drain::Step step) {
+    for (const Nanos end = monotonic_now() + kLongestObstacle; monotonic_now() < end; NodePoller::pause()) {
+      if (interrupted()) refuse("the command was stopped");
+      if (const auto& answer = poller_.ask_one(node_, 0, msg::Drain{step})[node_]) return *answer;
+    }
+    throw RunError(fmt::format(
+        "node {} does not answer. If it is gone for good, take it out of the cluster file", name_));
+  }
+
+  void carry_out() {
+    poller_.ask_all(msg::Peers{cluster_.nodes});
+    // A node that restarts meanwhile may have been given work again.
+    do {
+      leave_live_run();
+      for (const RunId run : ArchiveSurvey(cluster_.nodes, key_).runs_on(name_)) hand_over(run);
+    } while (tell(msg::Drain::Step::kFinish).service != msg::Occupancy::Service::kDrained);
+    poller_.ask_all(msg::Peers{cluster_.nodes, name_});
+  }
+
+ private:
+  [[noreturn]] void refuse(const std::string& reason) const {
+    throw RunError(fmt::format("{} is not drained, and stays in service: {}", name_, reason));
+  }
+
+  void leave_live_run() {
+    RunId announced = 0;
+    for (Nanos unobstructed = monotonic_now();; NodePoller::pause()) {
+      const msg::Occupancy answer = tell(msg::Drain::Step::kGoOn);
+      if (answer.departure.done) return;
+      const std::string run = layout::run_folder(answer.occupant.run);
+      if (answer.occupant.is_a_run() &&
+          std::exchange(announced, answer.occupant.run) != answer.occupant.run) {
+        fmt::print(stderr, "handing over the part of {} in live run {}\n", name_, run);
+        offer_added_nodes(cluster_, announced);
+        unobstructed = monotonic_now();
+      }
+      const bool halted = answer.occupant.kind == msg::Occupant::Kind::kHalted;
+      if (!halted && answer.departure.obstacle.empty()) unobstructed = monotonic_now();
+      if (monotonic_now() < unobstructed + kLongestObstacle) continue;
+      refuse(halted ? fmt::format("run {} is halted; resume or stop it first", run)
+                    : fmt::format("in run {}, {}. Free a machine, or add one with `myelin cluster up`", run,
+                                  answer.departure.obstacle));
+    }
+  }
+
+  // The nodes' own repair does the copying, since it no longer counts what this node has.
+  void hand_over(RunId run) {
+    const std::string id = layout::run_folder(run);
+    std::int64_t bytes = -1;
+    for (Nanos moved = monotonic_now();; std::this_thread::sleep_for(kStoredRunLookGap)) {
+      tell(msg::Drain::Step::kGoOn);
+      ArchiveSurvey survey(cluster_.nodes, key_);
+      if (survey.is_live(run) || survey.knows_deleted(run)) return;
+      std::vector<archive::Disk> disks = survey.disks(run, false);
+      const archive::Assessment without = archive::assess(run, disks, survey.silent());
+      const auto adds = [](const auto& order) {
+        return !order.second.transfers.empty() || order.second.admission.inventory != 0;
+      };
+      if (std::ranges::none_of(without.orders, adds)) return compare(run, std::move(disks), without);
+      if (bytes < 0) fmt::print(stderr, "copying what {} has of stored run {}\n", name_, id);
+      std::int64_t total = 0;
+      for (const archive::Disk& disk : disks) total += disk.inventory.bytes;
+      if (std::exchange(bytes, total) != total) moved = monotonic_now();
+      if (monotonic_now() > moved + kLongestStandstill)
+        refuse(fmt::format("the copying of run {} stands still; see the nodes' logs", id));
+    }
+  }
+
+  void compare(RunId run, std::vector<archive::Disk> disks, const archive::Assessment& without) const {
+    for (archive::Disk& disk : disks) disk.draining &= disk.machine.name != name_;
+    const archive::Assessment with = archive::assess(run, disks);
+    if (without.copies >= with.copies && (without.sole_zones.empty() || !with.sole_zones.empty())) return;
+    refuse(fmt::format(
+        "run {} would be left with {}. {}", layout::run_folder(run), without.verdict(),
+        without.unfinished ? "Resume or stop it first" : "Add a machine with `myelin cluster up`"));
+  }
+
+  const ClusterFile& cluster_;
+  const std::string& name_;
+  const NodeId node_;
+  const Bytes key_ = read_key(cluster_.key_file);
+  NodePoller poller_{cluster_.nodes, key_};
+};
+
+}  // namespace
+
+void drain_node(const ClusterFile& cluster, const std::string& name) {
+  NodeDrain(cluster, name).carry_out();
+  fmt::print(stderr, "{} is drained: it can be stopped, and taken out of the cluster file\n", name);
+}
+
+void undo_drain(const ClusterFile& cluster, const std::string& name) {
+  NodeDrain(cluster, name).tell(msg::Drain::Step::kUndo);
+  fmt::print(stderr, "{} is in service\n", name);
+}
+
+}  // namespace myelin

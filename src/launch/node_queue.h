@@ -1,0 +1,45 @@
+// A command's place among those that want a cluster's nodes. Each node has a queue of its own, and all order
+// it by the same tickets, so there is no registry. Hanging up gives up the place and the nodes.
+#pragma once
+
+#include "client/node_poller.h"
+#include "placement/node_choice.h"
+
+namespace myelin {
+
+// As in `"sweep 3" of ada (brain.toml, since 2027-01-08T10:00:00Z)`. Users' text is quoted and escaped.
+std::string describe(const RunLabel& label);
+
+class NodeQueue {
+ public:
+  using Choose = std::function<NodeChoice(const std::vector<NodeState>&)>;
+
+  // Only looks. Nodes that are in `run` already count as free.
+  NodeQueue(std::vector<NodeSpec> nodes, const Bytes& key, RunId run, RunLabel label);
+
+  std::vector<NodeState> states() const;
+  bool is_running() const;
+  // Takes a place behind all commands that want any of these nodes.
+  void enter(std::vector<NodeId> nodes);
+  // Returns once it holds the nodes that `choose` asks for. Throws RunError on Ctrl-C, or if others have them
+  // and it is not to wait.
+  NodeChoice take(const Choose& choose, bool wait);
+
+ private:
+  using Stage = msg::Enqueue::Stage;
+
+  void ask(Stage stage, const std::vector<NodeId>& chosen = {}, Stage of_chosen = Stage::kTaking);
+  bool hold(const std::vector<NodeId>& chosen);
+  bool may_change_soon() const;
+  std::string shortage(const std::string& lack) const;
+
+  std::vector<NodeSpec> nodes_;
+  RunId run_;
+  RunLabel label_;
+  NodePoller poller_;
+  NodePoller::Answers answers_;
+  std::vector<NodeId> entered_;  // in order
+  std::uint64_t ticket_ = 0;
+};
+
+}  // namespace myelin

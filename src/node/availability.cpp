@@ -1,0 +1,131 @@
+#include "node/availability.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/overloaded.h"
+#include "protocol/roster.h"
+
+namespace myelin {
+namespace {
+
+// For the run to take a volunteer in.
+constexpr Nanos kLongestPromise = 3 * kSecond;
+
+}  // namespace
+
+bool Availability::receive(Peer from, const Envelope& envelope) {
+  if (const auto* request = std::get_if<msg::NodeRequest>(&envelope.message)) {
+    MYELIN_WELL_FORMED(is_client(from));
+    answer(from, envelope.run, *request);
+  } else if (const auto* recruit = std::get_if<msg::Recruit>(&envelope.message)) {
+    volunteer(envelope.run, recruit->contact);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+msg::Occupant Availability::occupant() const {
+  msg::Occupant found = current_.occupant();
+  if (found.kind == msg::Occupant::Kind::kNone && host_.now() < promised_until_)
+    return {msg::Occupant::Kind::kUndecided, promised_to_};
+  return found;
+}
+
+void Availability::answer(Peer command, RunId run, const msg::NodeRequest& request) {
+  msg::Occupancy answer{.serial = request.serial};
+  msg::Enqueue place;
+  std::visit(Overloaded{
+                 [&](const msg::Enqueue& asked) { place = asked; },
+                 [&](const msg::Peers& peers) {
+                   learn(peers);
+                   if (const Participant* own = current_.participant())
+                     answer.allotment = own->blueprint()->allotment;
+                 },
+                 [&](const msg::Drain& drain) { obey(command, drain); },
+                 [&](const msg::Recruit& recruit) { volunteer(run, recruit.contact); },
+             },
+             request.content);
+  msg::Occupant ahead = queue_.receive(command, run, place, host_.now());
+  answer.occupant = occupant();
+  if (answer.occupant.is_a_run()) {
+    answer.departure = current_.participant()->departure();
+  } else if (answer.occupant.kind == msg::Occupant::Kind::kNone) {
+    answer.departure.done = current_.open().run == 0 && !current_.joining() && !queue_.is_held(host_.now());
+    answer.occupant = std::move(ahead);
+  }
+  answer.last_ticket = queue_.last_ticket();
+  if (run == 0) answer.waiting = queue_.waiting();
+  answer.service = service_;
+  host_.send(command, Channel::kUrgent, encode_envelope({run, std::move(answer)}));
+}
+
+void Availability::obey(Peer command, const msg::Drain& drain) {
+  if (drain.step == msg::Drain::Step::kUndo) {
+    service_ = Service::kInService;
+  } else if (service_ == Service::kInService) {
+    service_ = Service::kDraining;  // also if it was to finish, since it has restarted meanwhile
+  } else if (drain.step == msg::Drain::Step::kFinish) {
+    service_ = Service::kDrained;
+  }
+  drainer_ = command;
+  current_.set_draining(service_ != Service::kInService);
+  archive_.set_draining(service_ != Service::kInService);
+}
+
+void Availability::disconnected(Peer peer) {
+  queue_.disconnected(peer);
+  if (peer == drainer_ && service_ == Service::kDraining) obey(kNoNode, {msg::Drain::Step::kUndo});
+}
+
+// A command's file may list only a part of the cluster, so that alone retires no node.
+void Availability::learn(const msg::Peers& peers) {
+  for (const NodeSpec& node : peers.listed) meet(node, peers.listed);
+  if (!peers.drained.empty()) drained_.insert(peers.drained);
+  for (const std::string& name : drained_)
+    archive_.set_retired(name, std::ranges::count(peers.listed, name, &NodeSpec::name) == 0);
+}
+
+void Availability::meet(const NodeSpec& node, std::span<const NodeSpec> listed_with) {
+  if (identity_.specs.empty() || std::ranges::count(identity_.names, node.name) > 0 ||
+      !host_.add_peer({node.host, node.port, node.name}))
+    return;
+  spdlog::info("node {} has been added to the cluster", node.name);
+  const std::uint32_t machine = machine_among(identity_.specs, node, on_machine_of(node, listed_with));
+  identity_.names.push_back(node.name);
+  identity_.specs.emplace_back(node).machine = machine;
+  archive_.add_peer({node.name, machine, node.zone});
+}
+
+void Availability::volunteer(RunId run, const std::string& contact) {
+  const bool is_promised = host_.now() < promised_until_ && promised_to_ != run;
+  if (service_ != Service::kInService || is_promised || queue_.is_held(host_.now()) || current_.joining() ||
+      current_.occupant().kind != msg::Occupant::Kind::kNone || identity_.specs.empty())
+    return;
+  promised_to_ = run;
+  promised_until_ = host_.now() + kLongestPromise;
+  NodeSpec self = identity_.specs[identity_.id];
+  self.threads = identity_.threads;
+  send(contact, run, msg::Volunteer{self, on_machine_of(self, identity_.specs)});
+}
+
+void Availability::send(const std::string& name, RunId run, Message message) {
+  const Peer peer = std::ranges::find(identity_.names, name) - identity_.names.begin();
+  if (peer < identity_.names.size() && peer != identity_.id)
+    host_.send(peer, Channel::kUrgent, encode_envelope({run, std::move(message)}));
+}
+
+void Availability::poll() {
+  if (current_.participant() == nullptr) return;
+  Participant& participant = *current_.in(current_.participant()->id());
+  if (participant.id() == promised_to_ && participant.in_progress()) promised_until_ = INT64_MIN;
+  if (const auto name = participant.next_recruit())
+    send(*name, participant.id(), msg::Recruit{identity_.names[identity_.id]});
+  // This node may have been out of reach when the others were told of one that has now joined its run.
+  const std::vector<NodeSpec>& nodes = participant.blueprint()->nodes;
+  const auto [run, met] = std::exchange(nodes_met_, {participant.id(), nodes.size()});
+  for (std::size_t node = met; run == participant.id() && node < nodes.size(); ++node)
+    meet(nodes[node], nodes);
+}
+
+}  // namespace myelin
