@@ -9,4 +9,4 @@
 - **Cost.** The stop also fails if the crash came in a step that never returned.
 - **A relative.** A robot that died right after a step had not told the members of it, so a stop beside stalled holders saved 10 of 500 ticks. Any step that is supplied and leased now counts as returned
   (`test_a_stop_waits_for_the_last_step_of_a_robot_that_has_died`). A run that is stuck in a short step therefore takes 20 s to stop, and fails.
-- **Left.** A model without inputs logs no steps, so neither fix reaches it.
+- **Left.** A model without inputs logged no steps, so neither fix reached it [until its leases were logged](a-stop-forgot-steps-that-only-read.md).

@@ -93,7 +93,7 @@ void Coordinator::receive(Peer from, const msg::KeepSteps& request) {
   if (request.clock != ledger_.progress().clock || ledger_.progress().over()) return;
   const bool refuses = leads() && stopping();
   steps_.receive(request, refuses);
-  if (leads() && !refuses) context_.send(from, request);
+  if (leads() && !refuses) steps_.grant(from, request, log_);
 }
 
 void Coordinator::add_nodes() {
@@ -113,7 +113,8 @@ void Coordinator::applied(const Entry& entry) {
     steps_.note_new_clock();
   }
   if (is_any_of<entry::Note>(entry) && notes_under_way_ > 0) --notes_under_way_;
-  if (is_any_of<std::monostate, entry::Seal, entry::Publish, entry::Note>(entry)) {
+  if (is_any_of<entry::Lease>(entry) && leads() && !stopping()) steps_.send_grants();
+  if (is_any_of<std::monostate, entry::Seal, entry::Publish, entry::Note, entry::Lease>(entry)) {
     const Progress& progress = ledger_.progress();
     const bool stepped =
         context_.run->options.lockstep && std::exchange(stepped_, progress.stepped()) != progress.stepped();

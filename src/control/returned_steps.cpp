@@ -21,18 +21,40 @@ void ReturnedSteps::receive(const msg::KeepSteps& request, bool stopping) {
   kept_.returned = std::max(kept_.returned, request.returned);
 }
 
+bool ReturnedSteps::is_logged(const msg::KeepSteps& request) const {
+  return !progress_.sealed.empty() || progress_.leased >= std::min(request.to, progress_.end);
+}
+
+void ReturnedSteps::grant(Peer robot, const msg::KeepSteps& request, ReplicatedLog& log) {
+  ungranted_[robot] = request;
+  if (is_logged(request)) return send_grants();
+  const std::pair lease(log.leadership(), std::min(request.to, progress_.end));
+  if (std::exchange(proposed_, lease) != lease) log.propose(encode_entry(entry::Lease{lease.second}));
+}
+
+void ReturnedSteps::send_grants() {
+  std::erase_if(ungranted_, [&](const auto& asked) {
+    const auto& [robot, request] = asked;
+    if (is_logged(request)) context_.send(robot, request);
+    return is_logged(request);
+  });
+}
+
 void ReturnedSteps::poll(Tick sealed) {
   sealed_ = progress_.sealed.empty() ? kMaxTick : sealed;
   if (std::exchange(saved_, progress_.saved) != progress_.saved) moved_at_ = context_.now;
 }
 
 bool ReturnedSteps::lacks(Tick to) const {
-  return kept_.clock == progress_.clock && progress_.saved < std::min({to, sealed_, progress_.end});
+  // The stop of a halted run finds for itself what is lacking.
+  const bool live = progress_.sealed.empty() ? context_.has_clock() : kept_.clock == progress_.clock;
+  return live && progress_.saved < std::min({to, sealed_, progress_.end});
 }
 
 // A robot may die before it has told of its last step, so any that is supplied and leased counts.
 Tick ReturnedSteps::returned() const {
-  return progress_.sealed.empty() ? kept_.returned : std::max(kept_.returned, std::min(kept_.to, sealed_));
+  if (progress_.sealed.empty()) return progress_.leased;
+  return std::max(kept_.returned, std::min(kept_.to, sealed_));
 }
 
 bool ReturnedSteps::lacks_earlier_steps() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "consensus/replicated_log.h"
 #include "protocol/run_context.h"
 
 namespace myelin {
@@ -8,15 +9,18 @@ namespace myelin {
 // stop waits for them. Every member keeps it, since any may lead by then.
 class ReturnedSteps {
  public:
-  ReturnedSteps(const RunContext& context, const Progress& progress)
+  ReturnedSteps(RunContext& context, const Progress& progress)
       : context_(context), progress_(progress) {}
 
   // A run that is stopping promises no further ticks, or a robot could keep it going.
   void receive(const msg::KeepSteps& request, bool stopping);
+  // For the leader. Without inputs the log has no other trace of a step, so the lease is committed first.
+  void grant(Peer robot, const msg::KeepSteps& request, ReplicatedLog& log);
+  void send_grants();
   // `sealed` is how far all sensors are sealed, once what is under way is committed.
   void poll(Tick sealed);
   // A crash takes the robot's word with it, so any step that was supplied before a resume may have returned.
-  void note_new_clock() { supplied_before_ = progress_.sealed.empty() ? 0 : progress_.stepped(); }
+  void note_new_clock() { supplied_before_ = std::min(progress_.returned_at_most(), progress_.end); }
   void begin_stop() { stop_began_ = moved_at_ = context_.now; }
 
   bool awaited() const;
@@ -25,13 +29,16 @@ class ReturnedSteps {
 
  private:
   Tick returned() const;
+  bool is_logged(const msg::KeepSteps& request) const;
   bool lacks(Tick to) const;
   bool lacks_earlier_steps() const;
 
-  const RunContext& context_;
+  RunContext& context_;
   const Progress& progress_;
   msg::KeepSteps kept_;
-  Tick supplied_before_ = 0;  // the present clock began
+  std::map<Peer, msg::KeepSteps> ungranted_;
+  std::pair<std::uint64_t, Tick> proposed_;  // the leadership and the end of the last lease
+  Tick supplied_before_ = 0;                 // the present clock began
   Tick sealed_ = 0;
   Tick saved_ = 0;
   Nanos moved_at_ = 0;  // the saved mark

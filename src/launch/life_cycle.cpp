@@ -90,11 +90,11 @@ void bring_up_to_date(RunFolder& folder, const msg::Roster& roster, Tick saved) 
 
 // Of a run that was halted. Only its robot knew which of the supplied steps had returned.
 std::string unsaved_steps(const Setup& setup, const Progress& end) {
-  if (!setup.options.lockstep || end.sealed.empty() || std::ranges::min(end.sealed) <= end.saved) return {};
+  if (!setup.options.lockstep || end.returned_at_most() <= end.saved) return {};
   return fmt::format(
       "the stop could not save the steps that may have returned before the run halted, up to tick {}; "
       "`myelin resume` computes them again",
-      std::ranges::min(end.sealed));
+      end.returned_at_most());
 }
 
 struct LoggedEnd {

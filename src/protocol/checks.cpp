@@ -80,6 +80,8 @@ void check(const Setup& setup, const entry::Place& place) {
   for (const entry::Move& move : place.moves) check(setup, move);
 }
 
+void check(const Setup& /*setup*/, const entry::Lease& lease) { MYELIN_WELL_FORMED(is_tick(lease.to)); }
+
 void check(const Setup& setup, const entry::Note& note) {
   MYELIN_WELL_FORMED(!note.standing || is_node(setup, note.standing->node));
   if (!note.members.empty()) check_members(setup, note.members);
@@ -264,7 +266,8 @@ void check_entry(const Setup& setup, const Entry& entry) {
 void check_progress(const Setup& setup, const Progress& progress) {
   const auto is_in_run = [&](Tick tick) { return is_tick(tick) && tick >= setup.options.first_tick; };
   const Totals& totals = progress.totals;
-  MYELIN_WELL_FORMED(progress.phase <= Phase::kFailed && is_origin(progress.origin));
+  MYELIN_WELL_FORMED(progress.phase <= Phase::kFailed && is_origin(progress.origin) &&
+                     is_tick(progress.leased));
   MYELIN_WELL_FORMED(is_in_run(progress.hold) && is_in_run(progress.end) && is_in_run(progress.saved));
   MYELIN_WELL_FORMED(progress.sealed.size() == setup.model.sensors.size() &&
                      std::ranges::all_of(progress.sealed, is_in_run));

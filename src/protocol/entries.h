@@ -165,11 +165,17 @@ struct Note {
   MYELIN_FIELDS(saved, text, standing, members, founding, newcomer, draining)
 };
 
+// Steps in lock-step may return up to this tick. Only a model without inputs has these, for want of seals.
+struct Lease {
+  Tick to = 0;
+  MYELIN_FIELDS(to)
+};
+
 }  // namespace entry
 
 // Stored by position: new kinds go last.
 using Entry = std::variant<std::monostate, entry::Prepare, entry::Start, entry::Seal, entry::Save,
-                           entry::Publish, entry::Place, entry::Stop, entry::Fail, entry::Note>;
+                           entry::Publish, entry::Place, entry::Stop, entry::Fail, entry::Note, entry::Lease>;
 
 Bytes encode_entry(const Entry& entry);
 // An empty one, which the log makes for itself, gives std::monostate. Throws DecodeError.

@@ -97,8 +97,9 @@ struct Progress {
   std::int64_t upkeep = 0;
   std::optional<Newcomer> newcomer;  // the last node to join the live run
   std::vector<NodeId> draining;      // they get no work, and hand over what they have
+  Tick leased = 0;                   // by the greatest entry::Lease
   MYELIN_FIELDS(entries, phase, clock, origin, hold, end, saved, sealed, lateness_us, totals, failure,
-                last_digests, former_members, reopening, upkeep, newcomer, draining)
+                last_digests, former_members, reopening, upkeep, newcomer, draining, leased)
 
   bool is_draining(NodeId node) const { return std::ranges::count(draining, node) > 0; }
   bool awaits_newcomer(std::size_t nodes) const { return newcomer && newcomer->number >= nodes; }
@@ -108,6 +109,8 @@ struct Progress {
   std::int64_t recorded() const { return entries - upkeep; }
   // In lock-step: where the robot's last step ends.
   Tick stepped() const { return sealed.empty() ? end : std::min(end, std::ranges::min(sealed)); }
+  // In lock-step: no step that has returned ends later.
+  Tick returned_at_most() const { return sealed.empty() ? leased : std::ranges::min(sealed); }
   Nanos start_of(Tick tick) const { return origin + tick * kTickLength; }
 };
 

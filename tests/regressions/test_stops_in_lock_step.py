@@ -121,3 +121,29 @@ def test_a_stop_early_in_a_resume_keeps_the_steps_from_before_the_crash(cli):
     cli("stop", "run")
     with promise():
         assert cli.status("run")["saved_ticks"] == 2000
+
+
+@pytest.mark.parametrize("crash", ["robot", "nodes"])
+def test_a_stop_knows_of_steps_that_only_read_a_model_without_inputs(cli, crash):
+    lab = Lab(cli, 5).start()
+    motor_before_cortex(1000, False, motor_on=["n0", "n1"], cortex_on=["n3", "n4"]).save("model.toml")
+    cli.start("run", "model.toml", "--out", "run", "--ticks", 10**8, "--pace", "lockstep", *ON_CLUSTER)
+    await_folder(cli, "run")
+    cli.wait_for_saved("run", 1)
+    lab.signal(signal.SIGSTOP, 3, 4)
+    returned = cli.status("run")["saved_ticks"] + 1000
+    robot = f"import myelin, os; run = myelin.connect('run'); run.step({returned}); os._exit(0)"
+    subprocess.run([sys.executable, "-c", robot], check=True, timeout=PATIENCE_S)
+    if crash == "nodes":
+        lab.cut_power()
+        lab.start()
+        stop = attempt(cli, "stop", "run")
+        with promise():
+            assert stop.returncode == 1 and "may have returned before the run halted" in stop.stderr
+    else:
+        stop = begin(cli, "stop", "run")
+        time.sleep(2)
+        lab.signal(signal.SIGCONT, 3, 4)
+        finish(stop, PATIENCE_S)
+        with promise():
+            assert cli.status("run")["saved_ticks"] >= returned
