@@ -99,7 +99,8 @@ void Pipeline::offer(Choice& choice) {
       ++index;
     }
   }
-  if (const std::uint32_t pieces = untaken_pieces_) offer({this, Kind::kPiece, opened}, sends_, true, pieces);
+  if (const std::uint32_t pieces = pieces_.untaken())
+    offer({this, Kind::kPiece, opened}, sends_, true, pieces);
   const bool front_is_free = front_.free_at() == opened;
   if (const auto task = front_is_free ? task_at_front(opened, choice.now) : std::nullopt) {
     // After a wait, the others wake while one thread opens the tick.
@@ -121,9 +122,9 @@ bool Pipeline::take(Task& task, unsigned thread) {
     return true;
   }
   if (task.kind == Kind::kPiece) {
-    std::uint32_t untaken = untaken_pieces_;
-    if (untaken == 0 || !untaken_pieces_.compare_exchange_strong(untaken, untaken - 1)) return false;
-    task.index = untaken - 1;
+    const std::optional<std::uint32_t> piece = pieces_.take(thread);
+    if (!piece) return false;
+    task.index = *piece;
     task.tick = front_.tick();
     task.stop = task.tick + 1;
     return true;
@@ -212,7 +213,7 @@ bool Pipeline::finish(Task& task, const RunView& view) {
     times_[task.tick % 2].thread_time += context_.host->now() - task.began;
   if (task.kind == Kind::kSlice) {
     slices_[task.index].stage.release(task.tick + 1);
-  } else if (task.kind != Kind::kPiece || --unfinished_pieces_ == 0) {
+  } else if (task.kind != Kind::kPiece || pieces_.finish_one()) {
     finish_front(task, view);
   }
   return settle(view) || task.kind == Kind::kWhole;
@@ -220,11 +221,7 @@ bool Pipeline::finish(Task& task, const RunView& view) {
 
 void Pipeline::finish_front(Task& task, const RunView& view) {
   if (task.kind == Kind::kPiece) task.pieces = stepper_->engine().proceed();
-  if (task.pieces > 0) {
-    unfinished_pieces_ = task.pieces;
-    untaken_pieces_ = task.pieces;
-    return;
-  }
+  if (task.pieces > 0) return pieces_.fill(task.pieces);
   if (task.kind == Kind::kWhole && task.stop > task.tick) {
     send(view);
     closed(task.tick, task.stop, view);

@@ -9,6 +9,7 @@
 #pragma once
 
 #include "base/mailbox.h"
+#include "realtime/piece_pool.h"
 #include "realtime/runner_orders.h"
 #include "realtime/stepper.h"
 #include "realtime/timekeeper.h"
@@ -127,8 +128,7 @@ class Pipeline {
   alignas(64) Stage front_;  // opening, until its pieces are done, and all that needs the module to itself
   Stage sending_;
   Stage closing_;
-  std::atomic<std::uint32_t> untaken_pieces_ = 0;
-  std::atomic<std::uint32_t> unfinished_pieces_ = 0;
+  PiecePool pieces_{context_.run->nodes[context_.self].threads};
   std::atomic<Tick> block_end_;
   std::atomic<Tick> input_until_ = 0;  // at least
   std::atomic<FeedId> awaited_ = kNoFeed;
