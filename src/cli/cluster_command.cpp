@@ -74,6 +74,7 @@ void add_cluster_command(CLI::App& app) {
   group.require_subcommand(1);
   add_action(group, "up", "Start the nodes that are not running, and offer newly listed ones to live runs",
              up);
+  add_drain(group);
   add_action(group, "down", "Stop the nodes that were started in that way", down);
   add_action(group, "status", "Say which nodes answer", status);
   const auto json = std::make_shared<bool>(false);

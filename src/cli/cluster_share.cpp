@@ -30,7 +30,9 @@ Demand as_asked(Demand demand, const ClusterFile& cluster, const Model& model,
                                  demand.pinned.size()));
   }
   demand.nodes = machines.nodes;
-  if (machines.compute_nodes) demand.most_computing = *machines.compute_nodes;
+  if (machines.fill == Fill::kEven) demand.computing = cluster.nodes.size();
+  if (machines.compute_nodes)
+    demand.computing = std::min<std::size_t>(*machines.compute_nodes, cluster.nodes.size());
   return demand;
 }
 
@@ -102,12 +104,15 @@ Allotment ClusterShare::take(ClusterFile& cluster, const Model& model, const Cos
   return {takes_all ? 0 : static_cast<std::uint32_t>(choice.wanted), keep_only(choice.nodes, cluster)};
 }
 
-void keep_best_nodes(ClusterFile& cluster, const Model& model, const MachineOptions& machines) {
+void keep_best_nodes(ClusterFile& cluster, const Model& model, const Costs& costs,
+                     const MachineOptions& machines) {
   check_node_count(cluster, machines);
+  if (cluster.exclusive && !machines.nodes) return;
+  const Demand demand = as_asked(demand_of(costs, machines.copies), cluster, model, machines);
   std::vector<NodeState> states;
   for (const NodeSpec& node : cluster.nodes)
     states.push_back(node.conditions.measured() ? NodeState::kFree : NodeState::kSilent);
-  keep_only(choose_among(cluster.nodes, states, as_asked({}, cluster, model, machines)).nodes, cluster);
+  keep_only(choose_among(cluster.nodes, states, demand).nodes, cluster);
 }
 
 }  // namespace myelin

@@ -27,7 +27,8 @@ class ClusterShare {
   NodeQueue queue_;
 };
 
-// The same for `check --nodes`, as if no node were taken.
-void keep_best_nodes(ClusterFile& cluster, const Model& model, const MachineOptions& machines);
+// The same for `check`, as if no node were taken.
+void keep_best_nodes(ClusterFile& cluster, const Model& model, const Costs& costs,
+                     const MachineOptions& machines);
 
 }  // namespace myelin

@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "cli/exporters.h"
+#include "client/later_nodes.h"
 #include "client/log_reader.h"
 #include "client/module_overruns.h"
 #include "model/intervention.h"
@@ -166,6 +167,7 @@ void export_overruns_csv(const RunFolder& run, const Selection& selection, Outpu
 }
 
 void export_events_csv(const RunFolder& run, const Selection& selection, Output& out) {
+  const std::shared_ptr<const Setup> setup = with_later_nodes(run).setup();
   if (!selection.modules.empty()) throw InputError("events are of the whole run, so --module does not apply");
   LogReader log(run, selection.follow);
   out.write("saved_ticks,event,text\n");
@@ -176,7 +178,7 @@ void export_events_csv(const RunFolder& run, const Selection& selection, Output&
     if (const auto* prepare = std::get_if<entry::Prepare>(&entry)) {
       write_row("prepare", fmt::format("to run until tick {}", prepare->end));
     } else if (const auto* place = std::get_if<entry::Place>(&entry)) {
-      for (const entry::Move& move : place->moves) write_row("place", describe(move, *run.setup()));
+      for (const entry::Move& move : place->moves) write_row("place", describe(move, *setup));
     } else if (const auto* note = std::get_if<entry::Note>(&entry)) {
       write_row("note", note->text);
     } else if (const auto* fail = std::get_if<entry::Fail>(&entry)) {

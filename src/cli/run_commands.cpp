@@ -67,8 +67,9 @@ void check(Arguments& arguments) {
   Setup setup{.model = load_model(arguments.subject)};
   check_packed_size(setup);
   ClusterFile cluster = choose_nodes(machines);
-  if (!machines.cluster.empty() && machines.nodes) keep_best_nodes(cluster, setup.model, machines);
-  Planning planning = plan_model(setup.model, measure_model(setup.model, cluster), cluster, machines, true);
+  const Costs costs = measure_model(setup.model, cluster);
+  if (!machines.cluster.empty()) keep_best_nodes(cluster, setup.model, costs, machines);
+  Planning planning = plan_model(setup.model, costs, cluster, machines, true);
   const Checked checked(setup.model, cluster.nodes, machines.copies, std::move(planning),
                         round_trip_of(machines, cluster));
   arguments.options.json ? print_json(check_json(checked)) : print_check(checked, std::cout);

@@ -187,6 +187,17 @@ RunFolder RunFolder::without(const std::vector<std::string>& names) const {
   return folder;
 }
 
+RunFolder RunFolder::with(const msg::Roster& roster) const {
+  std::vector<NodeSpec> listed = setup_->nodes;
+  std::erase_if(listed, [](const NodeSpec& node) { return node.retired; });
+  const auto setup = std::make_shared<Setup>(*setup_);
+  roster.put_into(*setup);
+  fit_nodes(*setup, listed);
+  RunFolder folder = *this;
+  folder.setup_ = setup;
+  return folder;
+}
+
 void RunFolder::adopt(const msg::Roster& roster) {
   if (!roster.is_later_than(setup_->generation, setup_->own_nodes())) return;
   Setup setup = *setup_;

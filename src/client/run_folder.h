@@ -80,6 +80,8 @@ class RunFolder {
   RunFolder as_it_is_now() const;
   // With those nodes given up by the operator, as if they were retired. Throws InputError.
   RunFolder without(const std::vector<std::string>& names) const;
+  // With those as the run's own nodes.
+  RunFolder with(const msg::Roster& roster) const;
   // For a resume. Those that are drained count as retired, and none of the `others` is taken in.
   struct KeptOff {
     std::vector<std::string> drained;

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "client/figures.h"
 #include "client/fork_facts.h"
+#include "client/later_nodes.h"
 #include "client/log_reader.h"
 #include "client/node_loads.h"
 #include "client/overrun_causes.h"
@@ -113,7 +114,8 @@ void LoggedTiming::add(const Entry& entry) {
   }
 }
 
-Json run_report(const RunFolder& folder) {
+Json run_report(const RunFolder& run) {
+  const RunFolder folder = with_later_nodes(run);
   const Setup& setup = *folder.setup();
   LogReader log = LogReader::with_upkeep(folder);
   LoggedTiming timing(setup);

@@ -38,6 +38,6 @@ class LoggedTiming {
 };
 
 // What `myelin report --json` prints; docs/reading.md lists the fields.
-nlohmann::ordered_json run_report(const RunFolder& folder);
+nlohmann::ordered_json run_report(const RunFolder& run);
 
 }  // namespace myelin

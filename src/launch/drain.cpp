@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "archive/admission.h"
 #include "base/errors.h"
 #include "client/archive_survey.h"
 #include "client/key_file.h"
@@ -35,7 +36,12 @@ class NodeDrain {
   msg::Occupancy tell(msg::Drain::Step step) {
     for (const Nanos end = monotonic_now() + kLongestObstacle; monotonic_now() < end; NodePoller::pause()) {
       if (interrupted()) refuse("the command was stopped");
-      if (const auto& answer = poller_.ask_one(node_, 0, msg::Drain{step})[node_]) return *answer;
+      const std::optional<msg::Occupancy>& answer = poller_.ask_one(node_, 0, msg::Drain{step})[node_];
+      if (!answer) continue;
+      // It may have been given work again.
+      if (answer->service == msg::Occupancy::Service::kInService && step != msg::Drain::Step::kUndo)
+        refuse("it has restarted or lost its connection meanwhile; try again");
+      return *answer;
     }
     throw RunError(fmt::format(
         "node {} does not answer. If it is gone for good, take it out of the cluster file", name_));
@@ -43,17 +49,26 @@ class NodeDrain {
 
   void carry_out() {
     poller_.ask_all(msg::Peers{cluster_.nodes});
-    // A node that restarts meanwhile may have been given work again.
-    do {
-      leave_live_run();
-      for (const RunId run : ArchiveSurvey(cluster_.nodes, key_).runs_on(name_)) hand_over(run);
-    } while (tell(msg::Drain::Step::kFinish).service != msg::Occupancy::Service::kDrained);
+    tell(msg::Drain::Step::kBegin);
+    leave_live_run();
+    for (const RunId run : stored_runs()) hand_over(run);
+    tell(msg::Drain::Step::kFinish);
     poller_.ask_all(msg::Peers{cluster_.nodes, name_});
   }
 
  private:
   [[noreturn]] void refuse(const std::string& reason) const {
     throw RunError(fmt::format("{} is not drained, and stays in service: {}", name_, reason));
+  }
+
+  void check_heard(const ArchiveSurvey& survey) const {
+    if (std::ranges::count(survey.silent(), name_) > 0) refuse("it does not say which runs it stores");
+  }
+
+  std::vector<RunId> stored_runs() const {
+    const ArchiveSurvey survey(cluster_.nodes, key_);
+    check_heard(survey);
+    return survey.runs_on(name_);
   }
 
   void leave_live_run() {
@@ -84,13 +99,17 @@ class NodeDrain {
     for (Nanos moved = monotonic_now();; std::this_thread::sleep_for(kStoredRunLookGap)) {
       tell(msg::Drain::Step::kGoOn);
       ArchiveSurvey survey(cluster_.nodes, key_);
+      check_heard(survey);
       if (survey.is_live(run) || survey.knows_deleted(run)) return;
       std::vector<archive::Disk> disks = survey.disks(run, false);
       const archive::Assessment without = archive::assess(run, disks, survey.silent());
       const auto adds = [](const auto& order) {
         return !order.second.transfers.empty() || order.second.admission.inventory != 0;
       };
-      if (std::ranges::none_of(without.orders, adds)) return compare(run, std::move(disks), without);
+      if (std::ranges::none_of(without.orders, adds)) {
+        check_log(run, disks, survey.silent());
+        return compare(run, std::move(disks), without);
+      }
       if (bytes < 0) fmt::print(stderr, "copying what {} has of stored run {}\n", name_, id);
       std::int64_t total = 0;
       for (const archive::Disk& disk : disks) total += disk.inventory.bytes;
@@ -98,6 +117,20 @@ class NodeDrain {
       if (monotonic_now() > moved + kLongestStandstill)
         refuse(fmt::format("the copying of run {} stands still; see the nodes' logs", id));
     }
+  }
+
+  // Readers do without a member only if the run has ended, and two other disks are known to have its whole
+  // log.
+  void check_log(RunId run, const std::vector<archive::Disk>& disks,
+                 const std::vector<std::string>& silent) const {
+    const Quorum quorum = archive::quorum_of(disks, silent);
+    const std::string id = layout::run_folder(run);
+    if (!quorum.doubt.empty() && !silent.empty())
+      refuse(fmt::format("the end of run {} is in doubt, since {}", id, quorum.doubt));
+    const archive::Inventory* newest = archive::newest_of(disks);
+    if (newest != nullptr && newest->entries > 0 && !newest->over &&
+        std::ranges::count(quorum.members, name_) > 0)
+      refuse(fmt::format("run {} is halted; resume or stop it first", id));
   }
 
   void compare(RunId run, std::vector<archive::Disk> disks, const archive::Assessment& without) const {

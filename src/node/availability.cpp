@@ -64,7 +64,7 @@ void Availability::obey(Peer command, const msg::Drain& drain) {
   if (drain.step == msg::Drain::Step::kUndo) {
     service_ = Service::kInService;
   } else if (service_ == Service::kInService) {
-    service_ = Service::kDraining;  // also if it was to finish, since it has restarted meanwhile
+    if (drain.step == msg::Drain::Step::kBegin) service_ = Service::kDraining;
   } else if (drain.step == msg::Drain::Step::kFinish) {
     service_ = Service::kDrained;
   }

@@ -199,6 +199,7 @@ void Reporter::send(msg::Report report) {
   gathering_.move_to(reports);
   reports.to_relay = relay != kNoNode;
   std::vector<NodeId> receivers = reports.to_relay ? std::vector{relay} : context_.members;
+  sent_to_.resize(context_.run->nodes.size(), context_.now);
   // The next report says it all again. In a queue this one would only grow old, and hold up the input log.
   // But frames can keep a queue full for good, and this node must not pass for dead.
   std::erase_if(receivers, [&](NodeId node) {

@@ -27,7 +27,7 @@ class RunPeers {
 };
 
 // A host whose nodes are numbered as one run numbers them, whatever the cluster file has become since.
-class RunHost final : public Host {
+class RunHost : public Host {
  public:
   RunHost(Host& host, const std::vector<std::string>& peers, const Setup& run)
       : host_(host), peers_(std::make_shared<RunPeers>(peers, run)) {}

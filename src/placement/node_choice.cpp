@@ -49,6 +49,7 @@ class Selection {
     }));
   }
 
+  std::size_t left() const { return left_.size(); }
   bool lacks_a_domain() const {
     return domains < kMembers &&
            std::ranges::any_of(left_, [&](NodeId node) { return neighbours_[node] == 0; });
@@ -92,17 +93,20 @@ NodeChoice choose_among(const std::vector<NodeSpec>& nodes, const std::vector<No
     if (!selection.take(node)) lack = fmt::format("node {}, to which a module is pinned", nodes[node].name);
   }
   const auto can_compute = [&] {
-    return chosen.size() >= demand.most_computing ||
+    return chosen.size() >= demand.computing.value_or(SIZE_MAX) ||
            (chosen.size() >= 2 && selection.threads >= demand.threads && selection.bytes >= demand.bytes);
   };
   while (!demand.nodes && !can_compute() && selection.take_best()) {
   }
   // Copies go to pairs of nodes. Of the two beyond those, one has the third seat of a small run.
-  const std::size_t computing = std::min(chosen.size() + chosen.size() % 2, demand.most_computing);
+  const std::size_t computing = demand.computing.value_or(chosen.size() + chosen.size() % 2);
   const std::size_t wanted = demand.nodes.value_or(computing + 2 + computing / kNodesForASpare);
   while (chosen.size() < wanted && selection.take_best()) {
   }
   while (!demand.nodes && selection.lacks_a_domain()) selection.take_best(true);
+  // Too few for another run are of more use as spares.
+  while (!demand.nodes && selection.left() < kMembers && selection.take_best()) {
+  }
 
   for (NodeId node = 0; node < nodes.size() && selection.domains < kMembers; ++node) {
     if (states[node] == NodeState::kTaken && selection.is_in_a_new_domain(node))

@@ -14,7 +14,8 @@ struct Demand {
   double threads = 0;  // of the usual node, for all copies
   double bytes = 0;
   std::vector<NodeId> pinned;
-  std::size_t most_computing = SIZE_MAX;
+  std::optional<std::size_t>
+      computing;                     // if the user has said how many may. It waits for no more than it needs
   std::optional<std::size_t> nodes;  // in all, if the user has said how many
 };
 

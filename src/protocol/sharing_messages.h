@@ -33,8 +33,8 @@ struct Peers {
 
 // A drain that has not been finished ends with its command.
 struct Drain {
-  enum class Step : std::uint8_t { kGoOn, kFinish, kUndo };
-  Step step = Step::kGoOn;
+  enum class Step : std::uint8_t { kBegin, kGoOn, kFinish, kUndo };
+  Step step = Step::kBegin;
   MYELIN_FIELDS(step)
 };
 

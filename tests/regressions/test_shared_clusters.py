@@ -59,7 +59,7 @@ def test_a_run_takes_what_it_needs_in_three_zones_and_a_refusal_names_the_owners
     occupy(cli, "first", "--name", name)
     occupy(cli, "second")
     first, second = lab.nodes_of("first"), lab.nodes_of("second")
-    assert (len(first), len(second), first & second) == (4, 4, set())
+    assert (len(first), len(second), first & second) == (4, 5, set())
     assert {lab.zones[node] for node in first} == {lab.zones[node] for node in second} == set("abc")
     row = lab.row("first")
     assert (row["name"], row["model"], row["state"]) == (name, "model.toml", "running")

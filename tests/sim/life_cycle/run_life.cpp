@@ -45,6 +45,7 @@ Scenario empty_cluster(std::uint64_t seed) {
 RunLife::RunLife(std::uint64_t seed, Tally& tally)
     : tally_(tally),
       has_zones_(has_zones(seed)),
+      replaces_machines_(seed / 1'000'000 == 50),
       site_(seed, empty_cluster(seed)),
       home_(fs::temp_directory_path() / fmt::format("myelin-sim-{:010}-{}", getpid(), seed)) {
   fs::create_directories(home_);
@@ -81,6 +82,7 @@ void RunLife::live() {
   for (auto steps = random().between(4, 20); steps > 0; --steps) {
     tend_follower();
     if (has_zones_ && random().chance(0.3)) random().chance(0.5) ? turn_zone_off() : lose_zone();
+    if (replaces_machines_ && random().chance(0.25)) replace_machines();
     take_step();
   }
   finish();

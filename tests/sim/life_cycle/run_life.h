@@ -71,12 +71,18 @@ class RunLife {
   void damage(Disk& disk);
   void renew(NodeId machine, Disk disk);
 
+  // replacements.cpp
+  void replace_machines();
+  void cluster_up();
+  void drain(NodeId machine);
+
   // zone_mishaps.cpp
   void turn_zone_off();
   void lose_zone();
 
   Tally& tally_;
   const bool has_zones_;
+  const bool replaces_machines_;
   Site site_;
   World& world_ = site_.world();
   Terminal terminal_{world_, Site::machine_named};

@@ -23,11 +23,25 @@ std::vector<std::string> all_names() {
   return names;
 }
 
+class ListedPeers final : public RunHost {
+ public:
+  ListedPeers(Host& host, const Setup& file) : RunHost(host, all_names(), file) { file_.nodes = file.nodes; }
+
+  bool add_peer(const Address& address) override {
+    file_.nodes.push_back({.name = address.name});
+    follow(all_names(), file_);
+    return true;
+  }
+
+ private:
+  Setup file_;
+};
+
 // A process that knows only the nodes of `file`, by their places in it.
 class Renumbered final : public Actor {
  public:
   Renumbered(Host& host, const Setup& file, const std::function<std::unique_ptr<Actor>(Host&)>& make)
-      : host_(host, all_names(), file), actor_(make(host_)) {}
+      : host_(host, file), actor_(make(host_)) {}
 
   Actor& actor() { return *actor_; }
   void receive(Peer from, ByteView message) override {
@@ -39,7 +53,7 @@ class Renumbered final : public Actor {
   Nanos poll() override { return actor_->poll(); }
 
  private:
-  RunHost host_;
+  ListedPeers host_;
   std::unique_ptr<Actor> actor_;
 };
 
@@ -105,6 +119,16 @@ void Site::add_machine() {
   if (unused_ < kMachines) list(unused_++);
 }
 
+void Site::add_without_restarts() {
+  if (unused_ < kMachines) start(listed_.emplace_back(unused_++));
+}
+
+void Site::remove_without_restarts(NodeId machine) {
+  std::erase(listed_, machine);
+  off.erase(machine);
+  world_[machine].lose_power();
+}
+
 void Site::list(NodeId machine) {
   listed_.insert(listed_.begin() + world_.random().between(0, std::ssize(listed_)), machine);
   roll();
@@ -167,6 +191,7 @@ Actor& Site::command(const Setup& setup, const std::function<std::unique_ptr<Act
 void Site::connect(const Setup& setup) {
   client_ = &static_cast<Client&>(
       command(setup, [&](Host& host) { return std::make_unique<Client>(host, setup_); }));
+  client_->take_no_nodes_in();
 }
 
 void Site::log_view() const {

@@ -31,6 +31,9 @@ class Site {
   void add_machine();
   void list(NodeId machine);
   void retire(NodeId machine);
+  // The other nodes are left to hear of these.
+  void add_without_restarts();
+  void remove_without_restarts(NodeId machine);
   // From then on the two share a host, and are lost together.
   void move(NodeId machine, NodeId beside);
   // Of the listed machines: those on its host, and how many hosts there are.

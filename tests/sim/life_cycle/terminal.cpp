@@ -92,6 +92,10 @@ class Terminal::Connections final : public PosixHost {
   std::size_t backlog(Peer to, Channel channel) override {
     return machines_[to] == kNoNode ? 0 : machine_.backlog(machines_[to], channel);
   }
+  bool add_peer(const Address& address) override {
+    machines_.push_back(terminal_.directory_(address.name));
+    return true;
+  }
   void impair_links(const LinkConditions& /*conditions*/) override {}
   void compute(std::int64_t /*rank*/, std::function<void(Parallel&)> /*work*/,
                std::function<void()> /*done*/) override {
