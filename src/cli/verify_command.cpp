@@ -17,6 +17,7 @@
 #include "client/stored_disks.h"
 #include "engine/engine.h"
 #include "launch/gathered_run.h"
+#include "launch/life_cycle.h"
 #include "node/rebuild.h"
 
 namespace myelin {
@@ -105,10 +106,11 @@ RecordCheck check_past_stalls(const RunFolder& folder, std::vector<std::string>&
 bool seat_is_due(const FailureDomains& domains, const ClusterView& cluster) {
   const auto& members = cluster.members();
   const auto shares_a_zone = [&](NodeId member) { return domains.lost_with(member, members) > 1; };
-  if (cluster.leader() == kNoNode || std::ranges::none_of(members, shares_a_zone)) return false;
+  if (std::ranges::none_of(members, shares_a_zone)) return false;
   for (NodeId node = 0; node < cluster.nodes().size(); ++node) {
     const NodeView& view = cluster.nodes()[node];
-    if (view.reachable && view.status && view.status->role == msg::Status::Role::kWorker &&
+    if (view.reachable && view.status &&
+        (view.status->role == msg::Status::Role::kWorker || cluster.shelved()) &&
         view.status->trouble.empty() && domains.lost_with(node, members) == 0)
       return true;
   }
@@ -117,14 +119,20 @@ bool seat_is_due(const FailureDomains& domains, const ClusterView& cluster) {
 
 // An ended run is whole without a zone that has two of its members, but reading it then takes `--without`.
 // The wait is bounded, since the leader goes by the zones that the run began with.
-void await_seats(const RunFolder& folder) {
+// Once the cluster has begun another run there is no leader, and it takes a founding. True after that.
+bool restore_seats(const RunFolder& folder) {
   const std::vector<NodeSpec>& nodes = folder.setup()->nodes;
-  if (std::ranges::all_of(nodes, [](const NodeSpec& node) { return node.zone.empty(); })) return;
+  if (std::ranges::all_of(nodes, [](const NodeSpec& node) { return node.zone.empty(); })) return false;
   const FailureDomains domains(nodes);
   Session session(folder, Session::Nodes::kOfTheFolder);
   session.change([](Client& client) { client.cluster().survey(true); });
   session.wait([](Client& client) { return client.cluster().surveyed(); }, 2 * kSecond);
-  session.wait([&](Client& client) { return !seat_is_due(domains, client.cluster()); }, 10 * kSecond);
+  const auto is_due = [&](Client& client) { return seat_is_due(domains, client.cluster()); };
+  session.wait([&](Client& client) { return client.cluster().leader() == kNoNode || !is_due(client); },
+               10 * kSecond);
+  // It is opened again, so that a reader's `--without` gives nobody up.
+  return session.look([&](Client& client, Nanos) { return client.cluster().shelved() && is_due(client); }) &&
+         spread_seats(RunFolder::open(folder.path()));
 }
 
 void fail_with(const Problems& problems) {
@@ -196,7 +204,7 @@ void verify(const RunFolder& folder, bool rebuild) {
                fmt::join(check.lost_snapshots, ", "));
   }
   fail_with(problems);
-  if (check.progress.over()) await_seats(folder);
+  if (check.progress.over() && restore_seats(folder)) return verify(RunFolder::open(folder.path()), rebuild);
   fmt::print("ok: {} saved ticks and the input log are whole and equal on two machines ({} bytes read){}\n",
              check.progress.saved - folder.setup()->options.first_tick, check.bytes,
              rebuild && check.from_disks ? "; every module was rebuilt from each holder's disk" : "");

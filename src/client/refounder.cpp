@@ -88,7 +88,11 @@ void Refounder::receive(Peer from, ByteView message) {
   } else if (holdings != nullptr && awaited->second.recall) {
     go_on_recalling(from, *holdings);
   } else if (holdings != nullptr && !fetching_ && step_ == (holdings->left ? Step::kLeave : Step::kLook)) {
-    if (holdings->running || !holdings->replica.silent()) holdings_[from] = std::move(*holdings);
+    if (holdings->running || !holdings->replica.silent()) {
+      holdings_[from] = std::move(*holdings);
+    } else if (holdings->roster.nodes.empty()) {
+      lent_setups_.try_emplace(from);
+    }
     awaited_.erase(awaited);
   } else if (answer != nullptr && step_ >= Step::kFirstSeed) {
     if (!awaited->second.recall) take_answer(from, *answer);
@@ -152,6 +156,20 @@ void Refounder::move_logs(NodeId from, const Message& message) {
   if (piece->bytes.empty()) return ask_all(step_);
   if (old_log_.add(*piece, out.now)) began_ = out.now;
   if (old_log_.whole()) awaited_.erase(from);
+}
+
+// A node cannot tell of its log without a setup, and the repair may not get to it in time. False if none
+// needs one.
+bool Refounder::lend_setup() {
+  const auto is_unserved = [](const auto& lent) { return lent.second.empty(); };
+  if (std::ranges::none_of(lent_setups_, is_unserved)) return false;
+  Setup newest = without_lists(setup_);
+  for (const auto& found : holdings_) {
+    if (found && found->roster.generation > newest.generation) found->roster.put_into(newest);
+  }
+  for (auto& [node, file] : lent_setups_) file = setup_file(newest);
+  ask_all(step_);
+  return true;
 }
 
 // False if the holdings have the log that a plan needs.
@@ -243,7 +261,7 @@ void Refounder::plan(bool left) {
 }
 
 void Refounder::decide() {
-  if (step_ <= Step::kLeave && fetch_log()) return;
+  if (step_ <= Step::kLeave && (lend_setup() || fetch_log())) return;
   const Step finished = std::exchange(step_, Step::kDone);
   if (finished == Step::kDismiss && answering().empty()) failure_ = mishap_;
   if (finished == Step::kDismiss || !failure_.empty()) return;
@@ -255,7 +273,7 @@ void Refounder::decide() {
   if (finished == Step::kMark) return begin(Step::kSeed, *plan_.order, {members.begin() + 1, members.end()});
   if (finished == Step::kSeed) return begin(Step::kCommit, *plan_.order, {members.front()});
   plan_.roster = plan_.order->roster;
-  if (intent_ == Intent::kStop) begin(Step::kDismiss, plan_.end, answering());
+  if (leaves_it_ended(intent_)) begin(Step::kDismiss, plan_.end, answering());
 }
 
 // After that, a disk counts as hung.
@@ -306,7 +324,11 @@ Nanos Refounder::poll() {
       for (const msg::ParcelRequest& request : old_log_.requests(out.now)) out.send(node, request);
     } else if (out.every(kAskGap, awaited.ask_at) &&
                host_.backlog(node, Channel::kUrgent) < kIdleBacklogBytes) {
-      out.send(node, awaited.recall ? Message(*awaited.recall) : request_);
+      Message request = awaited.recall ? Message(*awaited.recall) : request_;
+      if (auto* question = std::get_if<msg::HoldingsRequest>(&request);
+          question != nullptr && lent_setups_.contains(node))
+        question->setup_file = lent_setups_[node];
+      out.send(node, std::move(request));
     }
   }
   return out.wake;

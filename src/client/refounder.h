@@ -52,6 +52,7 @@ class Refounder final : public Actor {
   void go_on_recalling(NodeId node, const msg::Holdings& holdings);
   bool still_fits_the_plan(NodeId node, const msg::Holdings& holdings) const;
   Nanos time_for_disks() const;
+  bool lend_setup();
   bool fetch_log();
   void move_logs(NodeId from, const Message& message);
   bool only_hung_disks_left() const;
@@ -73,6 +74,7 @@ class Refounder final : public Actor {
   Nanos ping_at_ = 0;
   std::map<NodeId, Awaited> awaited_;
   std::vector<std::optional<msg::Holdings>> holdings_;
+  std::map<NodeId, Bytes> lent_setups_;  // empty until the round in which the node asked has ended
   ParcelAssembly old_log_;
   bool fetching_ = false;  // that, from the one node that is awaited
   Parcel new_log_;

@@ -65,6 +65,7 @@ class Planner {
     if (!plan.needed.empty()) return plan;
     check_horizon(ledger, plan);
     if (intent == Intent::kLook) return plan;
+    if (intent == Intent::kSpread && !may_spread(plan)) return plan;
     if (intent == Intent::kStop) {
       plan.over = plan.over && plan.lack.empty() && !can_replace_a_given_up_member();
       if (plan.over) return plan;
@@ -72,9 +73,10 @@ class Planner {
     require_all_members(ledger, plan);
     if (!plan.needed.empty()) return plan;
 
-    Change change{choose_members(run_, seats_, members_),
+    Change change{intent == Intent::kSpread ? spread_members(run_, seats_, members_)
+                                            : choose_members(run_, seats_, members_),
                   follow_states(run_, seats_, ledger.placement(), ledger.progress().saved)};
-    if (intent == Intent::kStop) {
+    if (leaves_it_ended(intent)) {
       std::erase_if(change.place.moves, has_no_computer);
     } else {
       if (intent == Intent::kResume && goes_on_as_it_is(plan, ledger, change)) return plan;
@@ -115,6 +117,11 @@ class Planner {
       plan.obstacle =
           "no node has the input log: either the run ended before it began, or their data is lost";
     return plan;
+  }
+
+  bool may_spread(const Refounding& plan) const {
+    return plan.over && plan.lack.empty() && quorum_.shown && std::cmp_equal(quorum_.intact, kMembers) &&
+           spread_members(run_, seats_, members_) != members_;
   }
 
   // Otherwise readers would go on waiting for it.

@@ -11,8 +11,11 @@ enum class Intent : std::uint8_t {
   kResume,
   kResumeWithWhatIsLeft,  // the operator has given a node up, and with it what only that one has
   kStop,
-  kLook,  // only for `lack`
+  kLook,    // only for `lack`
+  kSpread,  // an ended run's seats over the zones, if all is well with its log
 };
+
+constexpr bool leaves_it_ended(Intent intent) { return intent == Intent::kStop || intent == Intent::kSpread; }
 
 struct Refounding {
   msg::Roster roster;                 // that the nodes have, which is the order's only once it is carried out

@@ -53,6 +53,19 @@ std::vector<NodeId> choose_members(const Setup& setup, std::span<const Seat> sea
   return one_per_machine(setup, nodes, kMembers);
 }
 
+std::vector<NodeId> spread_members(const Setup& setup, std::span<const Seat> seats,
+                                   std::vector<NodeId> members) {
+  const FailureDomains domains(setup.nodes);
+  const std::vector<NodeId> nodes = answering(seats);
+  // The first stays, since a founding begins on an old member.
+  for (NodeId& member : std::span(members).subspan(1)) {
+    const auto unseated =
+        std::ranges::find_if(nodes, [&](NodeId node) { return domains.lost_with(node, members) == 0; });
+    if (domains.lost_with(member, members) > 1 && unseated != nodes.end()) member = *unseated;
+  }
+  return members;
+}
+
 entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, const Placement& placement,
                            Tick saved) {
   std::vector<double> load(seats.size());

@@ -21,6 +21,10 @@ struct Seat {
 std::vector<NodeId> choose_members(const Setup& setup, std::span<const Seat> seats,
                                    const std::vector<NodeId>& old);
 
+// The same members, but one that shares a zone gives its seat to a node that answers from a zone with none.
+std::vector<NodeId> spread_members(const Setup& setup, std::span<const Seat> seats,
+                                   std::vector<NodeId> members);
+
 // Moves the modules that have a retired holder or two on one machine, or whose state lies on other nodes.
 entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, const Placement& placement,
                            Tick saved);

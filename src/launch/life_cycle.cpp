@@ -335,6 +335,14 @@ bool repair_local_run(const RunFolder& folder, bool read_chunks) {
   return archive::repair_offline(folder.setup()->id, disks, read_chunks);
 }
 
+bool spread_seats(RunFolder folder) {
+  const Setup setup = *folder.setup();
+  const Refounded refounded(folder, setup, Intent::kSpread);
+  if (!refounded.plan().order) return false;
+  folder.adopt(refounded.plan().roster);
+  return true;
+}
+
 Stopped stop_run(RunFolder folder, const GoneNodes& gone) {
   const Setup setup = *folder.without(gone).setup();
   call_off_resumes(folder);

@@ -22,6 +22,10 @@ Progress progress_of_source(const RunFolder& source);
 // Gives whether it has done so, and found a copy of everything.
 bool repair_local_run(const RunFolder& folder, bool read_chunks);
 
+// Gives zones that have returned their seats in the input log of an ended run, which no leader is there to
+// do. Does nothing, and gives false, unless all its members answer with sound logs. Throws RunError.
+bool spread_seats(RunFolder folder);
+
 struct Stopped {
   Tick saved = 0;
   std::string caveat;   // for the user, or empty

@@ -1,6 +1,9 @@
 #include "node/refounding_server.h"
 
+#include "consensus/log_copy.h"
 #include "control/generation_files.h"
+#include "control/lineage.h"
+#include "store/layout.h"
 #include "store/node_files.h"
 
 namespace myelin {
@@ -16,6 +19,22 @@ std::optional<EndNotice> read_end(Files& files, RunId run, const EndNotice& last
   if (outcome->progress.entries == last.at.entries && outcome->progress.clock == last.at.clock) return last;
   const std::optional<Setup> setup = if_readable([&] { return read_setup(files, run); });
   return EndNotice::of(outcome->progress, setup ? setup->foundings : std::vector<Founding>());
+}
+
+// Null unless it descends from the log's generation, since others may number the nodes differently.
+std::shared_ptr<const Setup> take_lent_setup(Files& files, RunId run, ByteView setup_file) {
+  auto setup = std::make_shared<const Setup>(read_setup_file(setup_file));
+  const auto log = if_readable([&] { return read_log_copy(files, layout::input_log(run), run); });
+  if (setup->id != run || !log) return nullptr;
+  // Only the log then shows whose ticks the disk has. After a founding it would not, and all would be given
+  // up.
+  if (log->generation == setup->generation && read_lineage(files, run).empty() && !read_setup(files, run)) {
+    write_lineage(files, *setup);
+    files.replace(layout::setup(run), setup_file);
+  }
+  const bool descends = log->generation == 0 || log->generation == setup->generation ||
+                        std::ranges::count(setup->foundings, log->generation, &Founding::generation) > 0;
+  return descends ? setup : nullptr;
 }
 
 }  // namespace
@@ -50,15 +69,16 @@ void RefoundingServer::receive(Peer from, RunId run, Message& message, const Set
     if (left_ == run) left_until_ = host_.now() + kTimeToDismissAll;
     return;
   }
-  if (!std::get<msg::HoldingsRequest>(message).leave) {
-    if (running == nullptr) return tell_holdings(from, run, false);
+  auto& request = std::get<msg::HoldingsRequest>(message);
+  if (!request.leave) {
+    if (running == nullptr) return tell_holdings(from, run, std::move(request));
     return send(from, run, msg::Holdings{.running = true, .roster = msg::Roster::of(*running)});
   }
   leave_(run);
   left_ = run;
   left_until_ = host_.now() + msg::kLongestLeave;
   busy_ = true;
-  after_writes(host_, lifeline_, [this, from, run] { tell_holdings(from, run, true); });
+  after_writes(host_, lifeline_, [this, from, run, request] { tell_holdings(from, run, request); });
 }
 
 void RefoundingServer::found(Peer from, RunId run, msg::Refound order) {
@@ -98,16 +118,19 @@ void RefoundingServer::come_back() {
   left_until_ = kNever;
 }
 
-void RefoundingServer::tell_holdings(Peer to, RunId run, bool left) {
+void RefoundingServer::tell_holdings(Peer to, RunId run, msg::HoldingsRequest request) {
   busy_ = true;
   lifeline_.on_disk(
       host_, DiskLane::kArchive,
-      [run, spare = spare_ && spare_->id == run ? spare_ : nullptr](Files& files) {
-        msg::Holdings holdings = read_holdings(files, run, spare);
+      [run, spare = spare_ && spare_->id == run ? spare_ : nullptr,
+       lent = std::move(request.setup_file)](Files& files) {
+        msg::Holdings holdings =
+            read_holdings(files, run, lent.empty() ? spare : take_lent_setup(files, run, lent));
         Parcel log(holdings.log);
         return std::pair(std::move(holdings), std::move(log));
       },
-      [this, to, run, left](std::pair<msg::Holdings, Parcel> found, const std::string& /*error*/) {
+      [this, to, run, left = request.leave](std::pair<msg::Holdings, Parcel> found,
+                                            const std::string& /*error*/) {
         auto& [holdings, log] = found;
         holdings.large_log = log.name();
         own_log_ = std::move(log);

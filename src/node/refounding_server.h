@@ -41,7 +41,7 @@ class RefoundingServer {
  private:
   void send(Peer to, RunId run, Message message);
   bool may_tell(Peer peer);
-  void tell_holdings(Peer to, RunId run, bool left);
+  void tell_holdings(Peer to, RunId run, msg::HoldingsRequest request);
   void found(Peer from, RunId run, msg::Refound order);
   void move_logs(Peer from, RunId run, const Message& message);
   void obey(Peer from, RunId run, std::function<void(Files&)> order);

@@ -15,7 +15,8 @@ inline constexpr Nanos kLongestLeave = 60 * kSecond;
 
 struct HoldingsRequest {
   bool leave = false;  // the node first stops taking part in the run, so that the answer stays true
-  MYELIN_FIELDS(leave)
+  Bytes setup_file{};  // for one that has a log, and no setup to read it by
+  MYELIN_FIELDS(leave, setup_file)
 };
 
 // The ticks at which a disk can rebuild a module's state: [base, end].

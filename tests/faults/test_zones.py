@@ -221,3 +221,22 @@ def test_verify_waits_for_the_seat_of_an_ended_run_to_go_back(myelin, zoned):
     cluster.until_verified()
     cluster.wipe("a")
     assert same(myelin.export("run", "spikes"), record)
+
+
+def test_verify_gives_a_zone_its_seat_in_an_earlier_run_while_another_is_going(myelin, zoned):
+    cluster = zoned("aabc")
+    model = myelin.write(TWO_MODULES)
+    myelin.run(model, "run", STRETCH, "--cluster", cluster.file)
+    record = myelin.export("run", "spikes")
+    cluster.kill(3)
+    cluster.until("zone a has two seats", lambda status: members(status) == [0, 1, 2])
+    cluster.until_verified()
+    later = myelin.start("run", model, "--out", "later", "--ticks", 1_000_000, "--cluster", cluster.file)
+    myelin.wait_for_saved("later", 1)
+    cluster.start(3)
+    wait_until(lambda: not myelin.status("later")["degraded"], "zone c is back")
+    cluster.until_verified()
+    myelin("stop", "later")
+    later.process.wait()
+    cluster.wipe("a")
+    assert same(myelin.export("run", "spikes"), record)

@@ -8,6 +8,7 @@ from commands import await_verified, status_if_any
 from harness import PATIENCE_S, wait_until
 from lab import Lab, without
 from small_models import ring, sensor
+from stale_nodes import finished_at_1000
 from test_log_returns import in_lock_step
 from verdict import promise
 
@@ -74,3 +75,18 @@ def test_a_node_without_its_setup_sets_aside_what_was_given_up_and_no_more(cli, 
     assert cli.digest("run") == cli.digest("replay")
     lab.kill(0)
     assert not start_without_setup(lab, 0)
+
+
+@pytest.mark.parametrize("gone", [(), (2,)], ids=["as it is", "founded anew"])
+def test_a_resume_lends_its_setup_to_members_that_no_repair_gives_one(cli, gone):
+    lab = finished_at_1000(cli, 3, homes=(0, 1))
+    spikes = cli.export("run", "spikes")
+    lab.shut_down()
+    for index in lab.listed:
+        (setup,) = lab.data(index).glob("*/setup")
+        setup.write_bytes(bytes(40))
+    lab.start(*lab.others(*gone))
+    with promise():
+        cli("resume", "run", "--ticks", 1200, *without(*gone))
+        assert cli.export("run", "spikes", "--to", 1000) == spikes
+        await_verified(cli, "run")
