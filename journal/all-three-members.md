@@ -59,5 +59,6 @@ The rule left about as much code as it found. A search for fields, messages and 
 | 7005198 | with every machine back, no node gives a module's ticks. One machine was emptied and then retired, and two foundings were cut short |
 
 The first two rows are [traced and mended](what-readers-get.md). The cure that was first thought of, commit marks on two members, would not have done it.
+So are the [third](bugs/a-damaged-setup-kept-a-member-silent.md) and the [fourth](bugs/a-dead-foundings-setup-hid-a-copy.md).
 
 Plain `myelin_sim` failed none of 10,000 fresh seeds with the code of e5a91d6. They were 500 runs of 20, from random places between 10⁸ and 9.6 × 10⁹, so they had every kind of model.
