@@ -12,14 +12,6 @@
 namespace myelin::engine {
 namespace {
 
-std::vector<equations::NodeIndex> assigned_values(const std::vector<equations::Assignment>& assignments,
-                                                  std::optional<equations::NodeIndex> last = {}) {
-  std::vector<equations::NodeIndex> values(assignments.size());
-  std::ranges::transform(assignments, values.begin(), &equations::Assignment::value);
-  if (last) values.push_back(*last);
-  return values;
-}
-
 void for_each_tile(NeuronRange slots, const auto& visit) {
   for (std::uint32_t first = round_down(slots.first, kTileSlots); first < slots.last; first += kTileSlots)
     visit(overlap(slots, {first, first + kTileSlots}));
@@ -71,9 +63,9 @@ OwnCells::OwnCells(const Model& model, ModuleId module, std::uint32_t population
       key_(model, Purpose::kOwnCell, module, population),
       step_(step_of_population(population_, module_.steps, is_settable(model, module))),
       probed_(find_probed(model, module)),
-      update_(step_, assigned_values(step_.update, step_.fires), slots_),
-      reset_(step_, assigned_values(step_.reset), slots_),
-      observation_(step_, probed_.nodes, slots_) {}
+      update_(step_, {.assignments = step_.update, .fires = step_.fires}, slots_),
+      reset_(step_, {.assignments = step_.reset}, slots_),
+      observation_(step_, {.results = probed_.nodes}, slots_) {}
 
 OwnCells::Probed OwnCells::find_probed(const Model& model, ModuleId module) const {
   Probed probed;
@@ -139,7 +131,7 @@ void OwnCells::set_initial_state(const Parameters& parameters, CellState& state)
 
 NeuronId* OwnCells::advance(Step step, NeuronRange slots, Column currents, CellState& state,
                             const CellState* fresh, NeuronId* fired) {
-  thread_local Program::Frame frame;
+  thread_local ProgramFrame frame;
   if (replaced_count_ != 0) drop_replaced(slots, state);
   const Program::Moment moment{state,
                                &state,
@@ -152,17 +144,16 @@ NeuronId* OwnCells::advance(Step step, NeuronRange slots, Column currents, CellS
     const auto [array, slot] = *faulty_start_;
     if (slot - slots.first < slots.size()) require_finite(array, {slot, slot + 1}, moment);
   }
-  NeuronId* end = fired;
+  frame.fired = fired;
   bool overflowed = false;
   update_.bind(moment, frame);
   for_each_tile(slots, [&](NeuronRange tile) {
     overflowed |= assign(update_, step_.update, moment, tile, frame);
-    end = list_where(update_.result(step_.update.size(), frame), tile, end);
     for (std::size_t receptor = 0; receptor < cell_.receptors.size(); ++receptor)
       std::fill_n(state.arrivals(receptor) + tile.first, tile.size(), 0);
   });
   reset_.bind(moment, frame);
-  for (NeuronId& slot : std::span(fired, end)) {
+  for (NeuronId& slot : std::span(fired, frame.fired)) {
     overflowed |= assign(reset_, step_.reset, moment, {slot, slot + 1}, frame);
     slot += slot_to_neuron_;
   }
@@ -174,7 +165,7 @@ NeuronId* OwnCells::advance(Step step, NeuronRange slots, Column currents, CellS
   for (const NeuronRange probed : probed_.ranges) {
     if (!is_empty(overlap(slots, probed))) observe(afterwards, overlap(slots, probed), frame);
   }
-  return end;
+  return frame.fired;
 }
 
 void OwnCells::drop_replaced(NeuronRange slots, CellState& state) {
@@ -190,17 +181,12 @@ void OwnCells::drop_replaced(NeuronRange slots, CellState& state) {
 }
 
 bool OwnCells::assign(const Program& program, const std::vector<equations::Assignment>& assignments,
-                      const Program::Moment& moment, NeuronRange slots, Program::Frame& frame) const {
-  program.run(moment, slots, frame);
-  bool overflowed = false;
-  for (std::size_t index = 0; const equations::Assignment& assignment : assignments) {
-    if (store_column(program.result(index++, frame), slots, moment.state.array(assignment.variable)) ||
-        !fails_unless_finite)
-      continue;
+                      const Program::Moment& moment, NeuronRange slots, ProgramFrame& frame) const {
+  if (program.run(moment, slots, frame) || !fails_unless_finite) return false;
+  for (const equations::Assignment& assignment : assignments) {
     if (!step_.may_overflow.contains(assignment.variable)) require_finite(assignment.variable, slots, moment);
-    overflowed = true;
   }
-  return overflowed;
+  return true;
 }
 
 void OwnCells::require_finite(std::uint32_t array, NeuronRange slots, const Program::Moment& moment) const {
@@ -216,7 +202,7 @@ void OwnCells::require_finite(std::uint32_t array, NeuronRange slots, const Prog
                   population_.name, slot + slot_to_neuron_ - population_.neurons.first, cell_.name));
 }
 
-void OwnCells::observe(const Program::Moment& moment, NeuronRange slots, Program::Frame& frame) {
+void OwnCells::observe(const Program::Moment& moment, NeuronRange slots, ProgramFrame& frame) {
   observation_.bind(moment, frame);
   for_each_tile(slots, [&](NeuronRange tile) {
     observation_.run(moment, tile, frame);

@@ -53,11 +53,11 @@ class OwnCells {
 
   Probed find_probed(const Model& model, ModuleId module) const;
   void drop_replaced(NeuronRange slots, CellState& state);
-  // Returns whether a value has overflowed that a reset may yet replace.
+  // Returns whether a value may have overflowed that a reset may yet replace.
   bool assign(const Program& program, const std::vector<equations::Assignment>& assignments,
-              const Program::Moment& moment, NeuronRange slots, Program::Frame& frame) const;
+              const Program::Moment& moment, NeuronRange slots, ProgramFrame& frame) const;
   void require_finite(std::uint32_t array, NeuronRange slots, const Program::Moment& moment) const;
-  void observe(const Program::Moment& moment, NeuronRange slots, Program::Frame& frame);
+  void observe(const Program::Moment& moment, NeuronRange slots, ProgramFrame& frame);
 
   const ModuleSpec& module_;
   const Population& population_;
@@ -70,7 +70,7 @@ class OwnCells {
       faulty_start_;  // an array and slot that began as no number
   Probed probed_;
   std::vector<Parameters::Values> parameters_;
-  Program update_;  // its last result says which cells fire
+  Program update_;
   Program reset_;
   Program observation_;
   // A value that is set replaces the arrivals that the next step would still add. For each own cell, this has

@@ -2,71 +2,25 @@
 
 namespace myelin::engine {
 
-using equations::NodeIndex;
 using equations::Op;
 
-Program::Program(const equations::StepGraph& step, const std::vector<NodeIndex>& results, NeuronRange slots)
-    : step_(step), slots_(slots) {
-  const std::vector<equations::Node>& nodes = step.graph.nodes();
-  const auto is_input = [&](NodeIndex id) {
-    return nodes[id].operands.empty() ||
-           (step.graph.leaves_of(id) & ~(equations::kConstants | leaves(Op::kTime))) == 0;
-  };
-  std::vector<NodeIndex> computed = step.graph.needed_by(results);
-  std::erase_if(computed, is_input);
-  std::map<NodeIndex, std::uint32_t> reads_left;
-  for (const NodeIndex id : results) ++reads_left[id];
-  for (const NodeIndex id : computed) {
-    for (const NodeIndex operand : nodes[id].operands) ++reads_left[operand];
-  }
-  std::map<NodeIndex, std::uint32_t> operand_of;
-  for (const auto& [id, reads] : reads_left) {
-    if (is_input(id)) operand_of[id] = add_input(id);
-  }
-
-  std::vector<std::uint32_t> spare;
-  const auto emit = [&](Instruction instruction) {
-    if (spare.empty()) spare.push_back(registers_++);
-    instruction.result = spare.back();
-    spare.pop_back();
-    code_.push_back(instruction);
-    return add_operand(Operand::Kind::kRegister, instruction.result);
-  };
-  for (const NodeIndex id : computed) {
-    Instruction instruction{nodes[id].op};
-    for (std::size_t place = 0; const NodeIndex read : nodes[id].operands) {
-      instruction.operands[place++] = operand_of[read];
-      const auto [kind, index] = operands_[operand_of[read]];
-      if (--reads_left[read] == 0 && kind == Operand::Kind::kRegister) spare.push_back(index);
+Program::Program(const equations::StepGraph& step, const ProgramOutputs& outputs, NeuronRange slots)
+    : step_(step), slots_(slots), assembly_(assemble(step.graph, outputs)) {
+  for (const Assembly::Operand& operand : assembly_.operands) {
+    if (!operand.input) continue;
+    const equations::NodeIndex id = *operand.input;
+    const equations::Node& node = step.graph.nodes()[id];
+    if (!operand.in_register) {
+      if ((step.graph.leaves_of(id) & ~equations::kConstants) == 0) constant_nodes_.push_back(id);
+    } else if (node.op == Op::kUniform) {
+      draws_.push_back({node.index, *operand.in_register});
+    } else {
+      timed_nodes_.push_back(id);
+      timed_registers_.push_back(*operand.in_register);
     }
-    operand_of[id] = emit(instruction);
   }
-  for (const NodeIndex id : results)
-    results_.push_back(nodes[id].op == Op::kVariable ? emit({.operands = {operand_of[id]}}) : operand_of[id]);
   constants_.resize(constant_nodes_.size());
   storage_.resize(constant_nodes_.size());
-}
-
-std::uint32_t Program::add_operand(Operand::Kind kind, std::uint32_t index) {
-  operands_.push_back({kind, index});
-  return operands_.size() - 1;
-}
-
-std::uint32_t Program::add_input(NodeIndex id) {
-  const equations::Node& node = step_.graph.nodes()[id];
-  if (node.op == Op::kVariable) return add_operand(Operand::Kind::kVariable, node.index);
-  if (node.op == Op::kArrivals) return add_operand(Operand::Kind::kArrivals, node.index);
-  if (node.op == Op::kCurrent) return add_operand(Operand::Kind::kCurrent, 0);
-  if (node.op == Op::kUniform) {
-    draws_.push_back({node.index, registers_});
-  } else if ((step_.graph.leaves_of(id) & leaves(Op::kTime)) != 0) {
-    timed_nodes_.push_back(id);
-    timed_registers_.push_back(registers_);
-  } else {
-    constant_nodes_.push_back(id);
-    return add_operand(Operand::Kind::kConstant, constant_nodes_.size() - 1);
-  }
-  return add_operand(Operand::Kind::kRegister, registers_++);
 }
 
 void Program::tune(std::span<const Parameters::Values> parameters, std::span<const NeuronRange> changed) {
@@ -95,29 +49,24 @@ void Program::tune(std::span<const Parameters::Values> parameters, std::span<con
   if (!timed_nodes_.empty()) timed_.emplace(step_, timed_nodes_, Scalars::Given{parameters});
 }
 
-void Program::bind(const Moment& moment, Frame& frame) const {
-  const std::size_t room = std::size_t{registers_} * kTileSlots;
+void Program::bind(const Moment& moment, ProgramFrame& frame) const {
+  const std::size_t room = std::size_t{assembly_.registers} * kTileSlots;
   if (frame.registers.size() < room) frame.registers = Buffer<float>(room);
-  const auto column_of = [&](Operand operand) -> Column {
-    switch (operand.kind) {
-      case Operand::Kind::kRegister:
-        return {&frame.registers[std::size_t{operand.index} * kTileSlots], 0, kTileSlots - 1};
-      case Operand::Kind::kConstant:
-        return constants_[operand.index];
-      case Operand::Kind::kVariable:
-        return {moment.state.array(operand.index), 0, UINT32_MAX};
-      case Operand::Kind::kArrivals:
-        return {moment.arrivals->arrivals(operand.index), 0, UINT32_MAX};
-      case Operand::Kind::kCurrent:
-        break;
-    }
-    return moment.currents;
+  frame.state = &moment.state;
+  auto constant = constants_.begin();
+  const auto column_of = [&](const Assembly::Operand& operand) -> Column {
+    if (operand.in_register)
+      return {&frame.registers[std::size_t{*operand.in_register} * kTileSlots], 0, kTileSlots - 1};
+    const equations::Node& node = step_.graph.nodes()[operand.input.value()];
+    if (node.op == Op::kVariable) return {moment.state.array(node.index), 0, UINT32_MAX};
+    if (node.op == Op::kArrivals) return {moment.arrivals->arrivals(node.index), 0, UINT32_MAX};
+    return node.op == Op::kCurrent ? moment.currents : *constant++;
   };
-  frame.columns.resize(operands_.size());
-  std::ranges::transform(operands_, frame.columns.begin(), column_of);
+  frame.columns.clear();
+  for (const Assembly::Operand& operand : assembly_.operands) frame.columns.push_back(column_of(operand));
 }
 
-void Program::run(const Moment& moment, NeuronRange slots, Frame& frame) const {
+bool Program::run(const Moment& moment, NeuronRange slots, ProgramFrame& frame) const {
   const auto place = [&](std::size_t in_register, std::uint32_t slot) {
     return &frame.registers[in_register * kTileSlots + slot % kTileSlots];
   };
@@ -139,7 +88,7 @@ void Program::run(const Moment& moment, NeuronRange slots, Frame& frame) const {
                                  timed.varies(index) ? 1 : slots.size(), static_cast<float>(value));
                    });
   }
-  run_instructions(code_, frame.columns.data(), slots, frame.registers.data());
+  return run_instructions(assembly_.code, slots, frame);
 }
 
 }  // namespace myelin::engine

@@ -1,8 +1,8 @@
-// Some expressions of a population's step, as instructions for tiles of cells. How they are scheduled here
-// changes no bits.
+// Some expressions of a population's step, as instructions for tiles of cells, with the constants that they
+// read.
 #pragma once
 
-#include "engine/own/program_kernels.h"
+#include "engine/own/assembler.h"
 #include "engine/own/scalars.h"
 #include "engine/random.h"
 
@@ -19,47 +19,31 @@ class Program {
     double time;
     const Key& key;
   };
-  // One thread's registers, and where it finds each operand.
-  struct Frame {
-    Buffer<float> registers;
-    std::vector<Column> columns;
-  };
 
   // `step` must outlive this. `slots` are the population's own.
-  Program(const equations::StepGraph& step, const std::vector<equations::NodeIndex>& results,
-          NeuronRange slots);
+  Program(const equations::StepGraph& step, const ProgramOutputs& outputs, NeuronRange slots);
 
   // Works out the constants of the cells whose parameters have changed, which at first are all. The
   // parameters, one for all own cells or one for each, must last until the next call.
   void tune(std::span<const Parameters::Values> parameters, std::span<const NeuronRange> changed);
 
-  void bind(const Moment& moment, Frame& frame) const;
-  // For some slots of one tile.
-  void run(const Moment& moment, NeuronRange slots, Frame& frame) const;
+  void bind(const Moment& moment, ProgramFrame& frame) const;
+  // As run_instructions().
+  bool run(const Moment& moment, NeuronRange slots, ProgramFrame& frame) const;
   // It stays as it is when the state changes.
-  Column result(std::size_t index, const Frame& frame) const { return frame.columns[results_[index]]; }
+  Column result(std::size_t index, const ProgramFrame& frame) const {
+    return frame.columns[assembly_.results[index]];
+  }
 
  private:
-  struct Operand {
-    enum class Kind : std::uint8_t { kRegister, kConstant, kVariable, kArrivals, kCurrent };
-    Kind kind;
-    std::uint32_t index;
-  };
   struct Draw {
     std::uint32_t index;
     std::uint32_t to;  // a register
   };
 
-  std::uint32_t add_operand(Operand::Kind kind, std::uint32_t index);
-  // For a node that no instruction works out.
-  std::uint32_t add_input(equations::NodeIndex id);
-
   const equations::StepGraph& step_;
   NeuronRange slots_;
-  std::vector<Operand> operands_;
-  std::vector<Instruction> code_;
-  std::vector<std::uint32_t> results_;  // operands
-  std::uint32_t registers_ = 0;
+  Assembly assembly_;
   std::vector<Draw> draws_;
   std::vector<equations::NodeIndex> constant_nodes_;
   std::vector<Column> constants_;
