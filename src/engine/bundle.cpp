@@ -16,6 +16,9 @@ constexpr double kWorthwhileSubrow = 16;   // below this, finding a subrow costs
 constexpr double kLeastSubrow = 1.5;       // below this, queuing is faster
 constexpr double kMostQueuedDegree = 256;  // above this, queues would take far more memory than the table
 constexpr double kMostParts = 32;
+// Unless a banded bundle's fullest subrows have this many, its synapses wait faster one by one.
+constexpr double kLeastBandedSubrow = 2;
+constexpr std::uint32_t kFewBands = 32;  // a table for so many is small, however few synapses it counts
 
 // Widens the strips until subrows are worth finding, if they can be. Returns a subrow's mean size.
 double choose_strips(Bundle& bundle, const SlotLayout& layout, double degree,
@@ -35,6 +38,23 @@ double choose_strips(Bundle& bundle, const SlotLayout& layout, double degree,
   bundle.strips = bundle.all_strips();
   bundle.usual_subrow = usual_size(subrow());
   return subrow();
+}
+
+// Unless its table would be mostly empty, or could not hold its subrows.
+void band(Bundle& bundle, const SlotLayout& layout) {
+  const double bands = std::max(1.0, 1.0 * bundle.targets.size() / layout.band_width());
+  const double in_band = bundle.degree / bands;
+  const std::uint32_t delays = bundle.delays();
+  const double fullest =
+      bundle.delay_draw.is_uniform() ? in_band / delays : in_band * bundle.delay_draw.largest_share();
+  if ((bands > kFewBands && in_band < 1) || fullest > UINT16_MAX / 2.0 ||
+      std::uint64_t{bundle.sources.size()} * delays > UINT32_MAX)
+    return;
+  bundle.unbanded_strip_bands = bundle.strip_bands;
+  bundle.waits = fullest < kLeastBandedSubrow ? delays : 1;
+  bundle.rows_per_source = delays / bundle.waits;
+  choose_strips(bundle, layout, bundle.degree, layout.band_width());
+  bundle.usual_subrow = usual_size(bundle.is_queued() ? in_band : fullest);
 }
 
 // What one bundle holds of a projection.
@@ -78,6 +98,7 @@ Bundle outline(const Projection& projection, const Subset& subset, const SlotLay
                 .rows_per_source = subset.max_delay - subset.min_delay + 1,
                 .weights = subset.weights,
                 .key = key,
+                .delay_draw = projection.rule == Rule::kList ? DelayDraw() : DelayDraw(projection),
                 .receptors = projection.receptors};
   MYELIN_CHECK(bundle.sources.size() == projection.from.size());
   const double degree = bundle.degree = subset.synapses / bundle.sources.size();
@@ -90,6 +111,7 @@ Bundle outline(const Projection& projection, const Subset& subset, const SlotLay
     std::swap(bundle.rows_per_source, bundle.waits);
     choose_strips(bundle, layout, degree);
   }
+  if (layout.module().steps > 1 && projection.is_redrawn()) band(bundle, layout);
   return bundle;
 }
 
@@ -104,7 +126,9 @@ void connect_own(const Projection& projection, const SlotLayout& layout, Bundle&
   if (!projection.is_redrawn()) {
     connect(bundle);
   } else if (bundle.strips < bundle.all_strips()) {
-    bundle.subrows = bundle.subrows.of_strips(bundle.rows(), bundle.strips_before(), bundle.strips);
+    const std::uint32_t abreast = bundle.is_banded() ? bundle.rows_per_source : 1;
+    bundle.subrows = bundle.subrows.of_strips(bundle.rows() / abreast, bundle.strips_before() * abreast,
+                                              bundle.strips * abreast);
   }
   if (own.size() < bundle.kept_targets().size() && can_be_narrowed(projection, bundle, layout))
     narrow(bundle, own, parallel);
@@ -147,7 +171,6 @@ std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const
   const Key key = weight_key(model, index, Purpose::kSynapses);
   if (projection.rule != Rule::kList) {
     bundles.push_back(outline(projection, all_drawn(projection), layout, key));
-    bundles.back().delay_draw = DelayDraw(projection);
     connect_own(projection, layout, bundles.back(), parallel,
                 [&](Bundle& bundle) { connect_by_rule(model, index, bundle, parallel); });
     return bundles;

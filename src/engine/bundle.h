@@ -8,6 +8,9 @@
 // Few synapses with many delays would leave most subrows empty. Such a bundle is *queued*: it has one row for
 // each source, produced after the least delay, and each synapse then waits in a queue for the rest of its
 // own.
+//
+// At steps under a tick, most redrawn bundles are *banded*: their strips are single bands, and their table
+// has a source's delays in one strip side by side. See band_input.h.
 #pragma once
 
 #include <functional>
@@ -75,6 +78,8 @@ struct Bundle {
   std::uint32_t waits = 1;
   std::uint32_t strip_bands = 1;  // a power of two
   std::uint32_t strip_width = 0;
+  // If it is banded, the strip_bands that it would have otherwise. Plastic synapses are kept in such strips.
+  std::uint32_t unbanded_strip_bands = 0;
   // The strips that are kept: a part has only those with some of its own slots.
   std::uint32_t first_strip = 0;  // of the module's, which start at slot 0
   std::uint32_t strips = 1;
@@ -89,6 +94,7 @@ struct Bundle {
   Receptors receptors;
 
   bool is_stored() const { return !stored.first.empty(); }
+  bool is_banded() const { return unbanded_strip_bands != 0; }
   bool is_queued() const { return waits > 1; }
   bool has_equal_rows() const { return delay_draw.is_uniform() || rows_per_source == 1; }
   std::uint32_t delays() const { return rows_per_source * waits; }

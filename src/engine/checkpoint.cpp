@@ -113,6 +113,7 @@ void ModuleEngine::load(ByteView state) {
   if (!learnt.empty()) learnt_.load(learnt);
   learning_.load(std::move(header.learning), tick_ * steps_);
   delivery_.restore(tick_ * steps_);
+  for (SliceInput& input : slice_inputs_) input.restore(tick_ * steps_);
   if (fresh_input_) fresh_input_->restore(tick_ * steps_);
 }
 

@@ -10,6 +10,7 @@ class DelayDraw {
   DelayDraw() = default;
   explicit DelayDraw(const Projection& projection);
 
+  bool operator==(const DelayDraw&) const = default;
   bool is_uniform() const { return last_words_.empty(); }
   // Of the likeliest delay, unless they are uniform.
   double largest_share() const { return largest_share_; }

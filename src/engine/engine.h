@@ -80,9 +80,11 @@ class Engine {
   virtual bool sends(std::size_t slice) const = 0;
   // Whether a tick with this intake may be opened before the last is closed. No more than two may be open.
   virtual bool may_overlap(const Intake& intake) const = 0;
+  // Whether most ticks have several rounds, for which step() is quicker than stages.
+  virtual bool has_rounds() const = 0;
   // Returns how many pieces of work come before the slices. They can be done side by side, and proceed() then
-  // says how many more there are. Once there are none, the next tick may be opened. Of several steps,
-  // all but the last are done in such pieces, and the slices do the last.
+  // says how many more there are. Once there are none, the next tick may be opened. Several steps are taken
+  // in *rounds*, after each of which the threads meet. All but the last round are done in such pieces.
   virtual std::size_t open(const Intake& intake) = 0;
   virtual void work(std::size_t piece) = 0;
   virtual std::size_t proceed() = 0;

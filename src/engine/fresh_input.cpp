@@ -31,7 +31,7 @@ FreshInput::FreshInput(const ModuleSpec& module, const std::vector<NeuronRange>&
       layout_(at_once_, hull(probed.front(), probed.back())),
       stimuli_(stimuli),
       selection_(stimuli.select(layout_.own_slots())),
-      channels_(at_once_, layout_),
+      input_(layout_),
       sums_(at_once_, layout_) {
   for (const NeuronRange range : probed) probed_slots_.push_back(layout_.slots_of({.ranges = {range}}));
 }
@@ -39,25 +39,21 @@ FreshInput::FreshInput(const ModuleSpec& module, const std::vector<NeuronRange>&
 void FreshInput::add(const Bundle& bundle, std::span<const InputChannels::Origin> origins) {
   const auto is_reached = [&](NeuronRange slots) { return !is_empty(overlap(slots, bundle.targets)); };
   // Without origins it only shapes the channels, which must not depend on the part.
-  channels_.add(bundle, std::ranges::any_of(probed_slots_, is_reached) ? origins : origins.first(0));
-}
-
-void FreshInput::plan_channels() {
-  channels_.plan_channels();
-  delivery_.emplace(std::move(channels_), layout_, layout_.cut(1), 1);
+  input_.add(bundle, std::ranges::any_of(probed_slots_, is_reached) ? origins : origins.first(0));
 }
 
 void FreshInput::sum(Step step) {
-  delivery_->open(step, 1, false);
   workspace_.space.begin();
   Upcoming nothing(nullptr, 0, 0, 0);
   for (std::uint32_t band = layout_.own_bands().first; band < layout_.own_bands().last; ++band) {
     const NeuronRange slots = layout_.own_among(layout_.slots_of_bands(band, band + 1));
+    if (is_empty(slots)) continue;
     for (const bool inhibitory : {false, true})
       std::fill_n(sums_.input(inhibitory) + slots.first, slots.size(), 0);
     for (std::size_t receptor = 0; receptor < sums_.receptors(); ++receptor)
       std::fill_n(sums_.arrivals(receptor) + slots.first, slots.size(), 0);
-    delivery_->deliver(step, layout_.own_slots(), slots, workspace_, nothing, sums_);
+    input_.admit(slots, step, 1);
+    input_.deliver(slots, step, workspace_, nothing, sums_);
   }
   stimuli_.add_noise(selection_, step, layout_.own_slots(), sums_);
 }

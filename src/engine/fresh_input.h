@@ -3,8 +3,8 @@
 // from the state, so that a probe changes no bit of anything else.
 #pragma once
 
-#include "engine/delivery.h"
 #include "engine/projection_changes.h"
+#include "engine/slice_input.h"
 #include "engine/stimuli.h"
 
 namespace myelin::engine {
@@ -17,7 +17,7 @@ class FreshInput {
 
   // As in InputChannels.
   void add(const Bundle& bundle, std::span<const InputChannels::Origin> origins);
-  void plan_channels();
+  void plan_channels() { input_.plan_channels(); }
 
   // Once the histories have the tick's intake.
   void sum(Step step);
@@ -27,7 +27,8 @@ class FreshInput {
     learning.deliver(0, layout_.own_among(slots), space, sums_);
     changes.deliver(step, layout_.own_among(slots), sums_);
   }
-  void restore(Step step) { delivery_->restore(step); }
+  void restore(Step step) { input_.restore(step); }
+  void follow_gains(Step step) { input_.follow_gains(step); }
   // By slot.
   const float* sums(bool inhibitory) const { return sums_.input(inhibitory); }
   const CellState& state() const { return sums_; }
@@ -38,8 +39,7 @@ class FreshInput {
   std::vector<NeuronRange> probed_slots_;
   const Stimuli& stimuli_;
   Stimuli::Selection selection_;
-  InputChannels channels_;  // until they are planned
-  std::optional<Delivery> delivery_;
+  SliceInput input_;
   Delivery::Workspace workspace_;
   CellState sums_;
 };

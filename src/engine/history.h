@@ -1,11 +1,25 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
 #include <vector>
 
+#include "model/model.h"
 #include "model/steps.h"
 
 namespace myelin::engine {
+
+// Of ascending spikes. The search has no branches, which would be mispredicted half the time.
+inline std::span<const NeuronId> spikes_among(std::span<const NeuronId> spikes, NeuronRange neurons) {
+  if (spikes.empty()) return {};
+  const auto first_from = [&](NeuronId neuron) {
+    const NeuronId* first = spikes.data();
+    for (std::size_t count = spikes.size(); count > 1; count -= count / 2)
+      first += first[count / 2 - 1] < neuron ? count / 2 : 0;
+    return first + (*first < neuron ? 1 : 0);
+  };
+  return {first_from(neurons.first), first_from(neurons.last)};
+}
 
 // One module's spikes that are still on their way along some synapse, by the steps of the module that takes
 // them in. Each step has its neurons in order. A sender with other steps may have one there several times.

@@ -32,6 +32,11 @@ class Interventions {
   bool acts_on(const std::vector<std::vector<float>>& samples) const {
     return sample_ && (!samples[*sample_].empty() || !state_.waiting_resets.empty());
   }
+  // Whether carry_out() has nothing to do in any step of the tick.
+  bool are_idle() const {
+    return taken_.empty() &&
+           std::ranges::all_of(state_.waiting_resets, [](const auto& some) { return some.second.empty(); });
+  }
   // Takes the spikes of silenced neurons out.
   void silence(Tick tick, std::vector<NeuronId>& fired) const;
 

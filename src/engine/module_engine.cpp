@@ -73,6 +73,9 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
                                     const EngineOptions& options, Parallel& parallel) {
   InputChannels channels(model.module_of(module), layout_, threads_);
   for (const LinkId link : wiring.modules[module].incoming) links_.push_back(&wiring.links[link]);
+  if (steps_ > 1) {
+    for (const NeuronRange slots : slots_of_slices_) slice_inputs_.emplace_back(layout_.owning(slots));
+  }
   histories_.resize(links_.size() + 1);
   const std::vector<std::uint32_t>& projections = wiring.modules[module].projections;
   auto built = build_bundles(model, projections, layout_, parallel, options.lists);
@@ -101,12 +104,20 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
     }
     const std::vector<InputChannels::Origin> origins = origins_of(model.projections[projection].from);
     for (Bundle& bundle : built[index++]) {
-      channels.add(bundles_.emplace_back(std::move(bundle)), origins);
+      const Bundle& added = bundles_.emplace_back(std::move(bundle));
+      if (steps_ == 1) channels.add(added, origins);
+      for (SliceInput& input : slice_inputs_) input.add(added, origins);
+      const NeuronRange targets = layout_.own_among(added.targets);
+      if (!is_empty(targets) &&
+          std::ranges::count(origins, &histories_.back(), &InputChannels::Origin::history) > 0)
+        longest_round_ = std::min(longest_round_, added.min_delay + (channels.has_lag(targets, 0) ? 0 : 1));
       projection_changes_.add(projection, bundles_.back(), origins);
       if (fresh_input_) fresh_input_->add(bundles_.back(), origins);
     }
   }
   channels.plan_channels();
+  for (SliceInput& input : slice_inputs_) input.plan_channels();
+  if (fresh_input_ || !learning_.empty()) longest_round_ = 1;
   hears_own_last_tick_ = channels.hears_last_step(histories_.back());
   if (fresh_input_) fresh_input_->plan_channels();
   return channels;
@@ -122,6 +133,7 @@ void ModuleEngine::lay_slices(const Wiring& wiring, ModuleId module, unsigned wa
   auto group = groups_.begin();
   for (const NeuronRange own : slots_of_slices_) {
     Slice& slice = slices_.emplace_back(own);
+    if (steps_ > 1) slice.input = &slice_inputs_[slices_.size() - 1];
     for (std::uint32_t slot = own.first; slot < own.last; slot = slice.segments.back().slots.last) {
       while (group->slots.last <= slot) ++group;
       const NeuronRange slots = overlap(group->slots, layout_.rest_of_band(slot));

@@ -8,6 +8,7 @@
 #include "engine/interventions.h"
 #include "engine/plasticity/learning.h"
 #include "engine/readout.h"
+#include "engine/slice_input.h"
 #include "engine/source_sensors.h"
 #include "engine/stimuli.h"
 
@@ -30,6 +31,7 @@ class ModuleEngine final : public Engine {
   // In module_step.cpp.
   void step(const Intake& intake, TickOutput& output, Parallel& parallel) override;
   bool may_overlap(const Intake& intake) const override;
+  bool has_rounds() const override { return longest_round_ < steps_; }
   std::size_t open(const Intake& intake) override;
   void work(std::size_t piece) override;
   std::size_t proceed() override;
@@ -52,7 +54,8 @@ class ModuleEngine final : public Engine {
   };
   // What a slice has made of one tick.
   struct alignas(64) Harvest {
-    std::vector<NeuronId> fired;  // spikes, which ascend once the last step is done
+    std::vector<NeuronId> fired;   // spikes, which ascend once the last round is done
+    std::size_t before_round = 0;  // how many of them the earlier rounds fired, until then
     std::uint64_t events = 0;
   };
   // Either cells or spike sources.
@@ -61,8 +64,8 @@ class ModuleEngine final : public Engine {
     std::vector<Segment> segments;
     std::span<const Sources::Piece> sources;
     bool sends = false;
-    std::vector<NeuronId> fired_in_step;  // neurons, ascending, if a tick has several steps
-    std::array<Harvest, 2> harvests;      // by the tick's parity
+    SliceInput* input = nullptr;      // of cells, if a tick has several steps
+    std::array<Harvest, 2> harvests;  // by the tick's parity
   };
   // What a tick's slices share.
   struct OpenTick {
@@ -77,18 +80,24 @@ class ModuleEngine final : public Engine {
 
   // In module_step.cpp.
   Step present_step() const { return (opened_ - 1) * steps_ + step_; }
-  bool is_last_step() const { return step_ + 1 == steps_; }
+  bool is_last_round() const { return step_ + round_ == steps_; }
   void take_in(const Intake& intake);
   void take_samples(const Intake& intake);
-  std::size_t open_step(const Intake& intake, unsigned threads);
-  std::size_t proceed_in_step();
+  std::size_t open_round(const Intake& intake, unsigned threads);
+  std::size_t proceed_in_round();
   std::size_t pieces_or_slices(std::size_t pieces);
-  void advance(Tick tick, std::uint32_t step, Slice& slice, NeuronRange together, Workspace& workspace);
-  std::uint64_t advance_neurons(Tick tick, Step step, const Slice& slice, NeuronRange together,
-                                Workspace& workspace, std::vector<NeuronId>& fired);
+  void advance(Tick tick, Slice& slice, NeuronRange together, Workspace& workspace);
+  void advance_round(Slice& slice);
+  NeuronRange band_at(const Slice& slice, std::uint32_t slot) const {
+    return overlap(slice.slots, layout_.rest_of_band(slot));
+  }
+  Upcoming state_of(NeuronRange band) const;
+  void fire_sources(Step step, const Slice& slice, Workspace& workspace, std::vector<NeuronId>& fired) const;
+  void advance_band(Step step, const Slice& slice, NeuronRange band, Workspace& workspace,
+                    std::vector<NeuronId>& fired);
+  void deal_by_step(std::span<const NeuronId> spikes);
   void close_step(Step step, const std::vector<NeuronId>& fired);
-  void close_inner_step();
-  const std::vector<NeuronId>& gather_step();
+  void close_round();
   void gather(Tick tick, bool only_sent, std::vector<NeuronId>& fired) const;
 
   // In checkpoint.cpp.
@@ -118,14 +127,18 @@ class ModuleEngine final : public Engine {
   std::deque<Bundle> bundles_;
   mutable LearntState learnt_;
   bool hears_own_last_tick_ = false;
+  std::uint32_t longest_round_ = steps_;
+  // With several steps in a tick, these deliver instead of `delivery_`.
+  std::deque<SliceInput> slice_inputs_;
   Delivery delivery_;
   // Of the present stage. The two go through their stages side by side.
   std::size_t learning_pieces_ = 0;
   std::size_t delivery_pieces_ = 0;
   // Of the tick that was opened last.
-  std::uint32_t step_ = 0;
+  std::uint32_t step_ = 0;   // the first of the present round
+  std::uint32_t round_ = 1;  // its steps
   bool pieces_are_slices_ = false;
-  std::vector<NeuronId> fired_in_step_;
+  std::vector<std::vector<NeuronId>> fired_by_step_{steps_};  // scratch
   std::uint64_t events_ = 0;  // of the steps of tick() so far, without the slices' own
   std::vector<Slice> slices_;
   std::array<OpenTick, 2> open_ticks_;  // by parity

@@ -3,6 +3,9 @@
 // Each step has two phases. First the synapses, static and plastic, do their pieces of work. Then each slice
 // takes its input and advances its neurons. Only this file and the checkpoint know of ticks: delivery,
 // learning, stimuli and sources count steps, and learn of spikes from the histories alone.
+//
+// Several steps are taken in *rounds*. A round is as many steps as no spike of it can act in, so slices go
+// through it without meeting. Whatever must be done between steps for the whole module makes it one step.
 #include "base/errors.h"
 #include "engine/cell_kernels.h"
 #include "engine/module_engine.h"
@@ -43,6 +46,7 @@ struct ModuleEngine::Workspace {
 
   Delivery::Workspace delivery;
   Buffer<float> currents{kWidestBand};
+  std::vector<NeuronId> fired_in_step;
   Buffer<NeuronId> fired{std::max(kWidestBand, Sources::kLargestPiece)};
 };
 
@@ -56,19 +60,20 @@ void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& para
     });
   };
   take_in(intake);
-  for (;; close_inner_step()) {
-    for (std::size_t pieces = open_step(step_ == 0 ? intake : no_intake_, threads); pieces > 0;
-         pieces = proceed_in_step())
+  for (;; step_ += round_) {
+    for (std::size_t pieces = open_round(step_ == 0 ? intake : no_intake_, threads); pieces > 0;
+         pieces = proceed_in_round())
       share_out(pieces, [this](std::size_t piece) { work(piece); });
-    if (threads > 1) {
-      share_out(slices_.size(), [this](std::size_t slice) {
-        advance(tick_, step_, slices_[slice], slices_[slice].slots, Workspace::afresh());
-      });
+    if (steps_ > 1) {
+      share_out(slices_.size(), [this](std::size_t slice) { advance_round(slices_[slice]); });
+    } else if (threads > 1) {
+      share_out(slices_.size(), [this](std::size_t slice) { advance(tick_, slice); });
     } else {
       Workspace& workspace = Workspace::afresh();
-      for (Slice& slice : slices_) advance(tick_, step_, slice, layout_.own_slots(), workspace);
+      for (Slice& slice : slices_) advance(tick_, slice, layout_.own_slots(), workspace);
     }
-    if (is_last_step()) return close(output);
+    if (is_last_round()) return close(output);
+    close_round();
   }
 }
 
@@ -76,24 +81,22 @@ void ModuleEngine::relearn(const Intake& intake, std::span<const NeuronId> fired
   const FloatMode mode;
   MYELIN_CHECK(opened_ == tick_);
   const unsigned threads = std::min(parallel.width(), threads_);
-  for (take_in(intake); step_ < steps_; ++step_) {
+  take_in(intake);
+  deal_by_step(fired);
+  for (; step_ < steps_; ++step_) {
     const Intake& taken = step_ == 0 ? intake : no_intake_;
     take_samples(taken);
     for (std::size_t pieces = learning_.open(present_step(), taken, threads, false); pieces > 0;
          pieces = learning_.proceed())
       parallel.for_each(pieces, [this](std::size_t piece) { learning_.work(piece); });
-    fired_in_step_.clear();
-    for (const NeuronId spike : fired) {
-      if (step_of(spike, steps_) == step_) fired_in_step_.push_back(neuron_of(spike, steps_));
-    }
-    close_step(present_step(), fired_in_step_);
+    close_step(present_step(), fired_by_step_[step_]);
   }
   events_ = 0;
   ++tick_;
 }
 
 // Slices read sensors' currents from a copy, and all else that samples change from the one place.
-// Several steps are mostly pieces, which need the last tick's neurons to be done.
+// With several steps they read the histories.
 bool ModuleEngine::may_overlap(const Intake& intake) const {
   return steps_ == 1 && !hears_own_last_tick_ && learning_.empty() && !fresh_input_ &&
          !projection_changes_.delivers() && !source_sensors_.acts_on(intake.samples) &&
@@ -117,6 +120,7 @@ void ModuleEngine::take_in(const Intake& intake) {
   shared.sensor_currents = stimuli_.held();
   shared.probes.assign(readout_.probe_values(), 0);
   step_ = 0;
+  for (std::vector<NeuronId>& fired : fired_by_step_) fired.clear();
 }
 
 void ModuleEngine::take_samples(const Intake& intake) {
@@ -124,83 +128,133 @@ void ModuleEngine::take_samples(const Intake& intake) {
   source_sensors_.take(intake.samples);
 }
 
-std::size_t ModuleEngine::open_step(const Intake& intake, unsigned threads) {
+std::size_t ModuleEngine::open_round(const Intake& intake, unsigned threads) {
   const FloatMode mode;
+  const bool intervenes = !interventions_.are_idle();
+  // A sensor's spikes are taken back after one step.
+  round_ =
+      intervenes || source_sensors_.acts_on(intake.samples) ? 1 : std::min(longest_round_, steps_ - step_);
   take_samples(intake);
+  if (intervenes) {
+    for (SliceInput& input : slice_inputs_) input.follow_gains(present_step());
+    if (fresh_input_) fresh_input_->follow_gains(present_step());
+  }
   if (fresh_input_) fresh_input_->sum(present_step());
   const bool overlaps = opened_ - 1 > tick_;
   learning_pieces_ = learning_.open(present_step(), intake, threads, true);
-  delivery_pieces_ = delivery_.open(present_step(), threads, overlaps);
+  delivery_pieces_ = steps_ == 1 ? delivery_.open(present_step(), threads, overlaps) : 0;
   return learning_pieces_ + delivery_pieces_;
 }
 
-std::size_t ModuleEngine::proceed_in_step() {
+std::size_t ModuleEngine::proceed_in_round() {
   if (learning_pieces_ > 0) learning_pieces_ = learning_.proceed();
   if (delivery_pieces_ > 0) delivery_pieces_ = delivery_.proceed();
   return learning_pieces_ + delivery_pieces_;
 }
 
-// Once the synapses have no more pieces, the slices are the next, unless the step is the tick's last.
+// Once the synapses have no more pieces, the slices are the next, unless the round is the tick's last.
 std::size_t ModuleEngine::pieces_or_slices(std::size_t pieces) {
-  pieces_are_slices_ = pieces == 0 && !is_last_step();
+  pieces_are_slices_ = pieces == 0 && !is_last_round();
   return pieces_are_slices_ ? slices_.size() : pieces;
 }
 
 std::size_t ModuleEngine::open(const Intake& intake) {
   take_in(intake);
-  return pieces_or_slices(open_step(intake, threads_));
+  return pieces_or_slices(open_round(intake, threads_));
 }
 
 void ModuleEngine::work(std::size_t piece) {
-  if (pieces_are_slices_)
-    return advance(tick_, step_, slices_[piece], slices_[piece].slots, Workspace::afresh());
+  if (pieces_are_slices_) return advance_round(slices_[piece]);
   piece < learning_pieces_ ? learning_.work(piece) : delivery_.work(piece - learning_pieces_);
 }
 
 std::size_t ModuleEngine::proceed() {
-  if (!pieces_are_slices_) return pieces_or_slices(proceed_in_step());
-  close_inner_step();
-  return pieces_or_slices(open_step(no_intake_, threads_));
+  if (!pieces_are_slices_) return pieces_or_slices(proceed_in_round());
+  close_round();
+  step_ += round_;
+  return pieces_or_slices(open_round(no_intake_, threads_));
 }
 
 void ModuleEngine::advance(Tick tick, std::size_t slice) {
-  advance(tick, steps_ - 1, slices_[slice], slices_[slice].slots, Workspace::afresh());
+  if (steps_ > 1) return advance_round(slices_[slice]);
+  advance(tick, slices_[slice], slices_[slice].slots, Workspace::afresh());
 }
 
-// `step` counts within the tick. `together` are the slots that this use of the workspace goes through.
-void ModuleEngine::advance(Tick tick, std::uint32_t step, Slice& slice, NeuronRange together,
-                           Workspace& workspace) {
-  auto& [spikes, events] = slice.harvests[tick % 2];
-  if (step == 0) {
-    spikes.clear();
-    events = 0;
-  }
-  events += advance_neurons(tick, tick * steps_ + step, slice, together, workspace,
-                            steps_ == 1 ? spikes : slice.fired_in_step);
-  if (steps_ == 1) return;
-  for (const NeuronId neuron : slice.fired_in_step) spikes.push_back(spike_of(neuron, step, steps_));
-  if (step + 1 == steps_) std::ranges::sort(spikes);
-}
-
-// Overwrites `fired`, and returns the synaptic events that it summed.
-std::uint64_t ModuleEngine::advance_neurons(Tick tick, Step step, const Slice& slice, NeuronRange together,
-                                            Workspace& workspace, std::vector<NeuronId>& fired) {
+// For a tick of one step. `together` are the slots that this use of the workspace goes through.
+void ModuleEngine::advance(Tick tick, Slice& slice, NeuronRange together, Workspace& workspace) {
   const FloatMode mode;
-  OpenTick& shared = open_ticks_[tick % 2];
-  const bool digests = precedes_digest(tick) && step + 1 == (tick + 1) * steps_;
-  std::uint64_t events = 0;
-  fired.clear();
+  Harvest& harvest = slice.harvests[tick % 2];
+  harvest.fired.clear();
+  harvest.events = 0;
+  fire_sources(tick, slice, workspace, harvest.fired);
+  for (std::uint32_t slot = slice.slots.first; slot < slice.slots.last; slot = band_at(slice, slot).last) {
+    const NeuronRange band = band_at(slice, slot);
+    Upcoming upcoming = state_of(band);
+    harvest.events += delivery_.deliver(tick, together, band, workspace.delivery, upcoming, state_);
+    advance_band(tick, slice, band, workspace, harvest.fired);
+  }
+  interventions_.silence(tick, harvest.fired);
+}
+
+void ModuleEngine::advance_round(Slice& slice) {
+  const FloatMode mode;
+  const Tick tick = tick_;
+  Harvest& harvest = slice.harvests[tick % 2];
+  if (step_ == 0) {
+    harvest.fired.clear();
+    harvest.events = 0;
+  }
+  harvest.before_round = is_last_round() ? 0 : harvest.fired.size();
+  const auto take_steps = [&](NeuronRange slots) {
+    for (std::uint32_t within = step_; within < step_ + round_; ++within) {
+      const Step step = tick * steps_ + within;
+      Workspace& workspace = Workspace::afresh();
+      std::vector<NeuronId>& fired = workspace.fired_in_step;
+      fired.clear();
+      fire_sources(step, slice, workspace, fired);
+      for (std::uint32_t slot = slots.first; slot < slots.last; slot = band_at(slice, slot).last) {
+        const NeuronRange band = band_at(slice, slot);
+        if (within == step_) slice.input->admit(band, step, round_);
+        Upcoming upcoming = state_of(within == step_ ? band : NeuronRange{});
+        harvest.events += slice.input->deliver(band, step, workspace.delivery, upcoming, state_);
+        advance_band(step, slice, band, workspace, fired);
+      }
+      interventions_.silence(tick, fired);
+      for (const NeuronId neuron : fired) harvest.fired.push_back(spike_of(neuron, within, steps_));
+    }
+  };
+  if (slice.input != nullptr && slice.input->has_separate_bands()) {
+    // A band's state then stays in cache for the round.
+    for (std::uint32_t slot = slice.slots.first; slot < slice.slots.last; slot = band_at(slice, slot).last)
+      take_steps(band_at(slice, slot));
+  } else {
+    take_steps(slice.slots);
+  }
+  if (is_last_round()) std::ranges::sort(harvest.fired);
+}
+
+Upcoming ModuleEngine::state_of(NeuronRange band) const {
+  return {state_.v() + band.first, band.size() * sizeof(float), state_.arrays(),
+          (state_.array(1) - state_.array(0)) * sizeof(float)};
+}
+
+void ModuleEngine::fire_sources(Step step, const Slice& slice, Workspace& workspace,
+                                std::vector<NeuronId>& fired) const {
   for (const Sources::Piece& piece : slice.sources) {
     const std::span<const NeuronId> spikes = sources_.fire(piece, step, workspace.fired);
     fired.insert(fired.end(), spikes.begin(), spikes.end());
   }
-  for (NeuronRange band; const auto& [group, slots, stimuli] : slice.segments) {
-    if (slots.first >= band.last) {
-      band = overlap(slice.slots, layout_.rest_of_band(slots.first));
-      Upcoming upcoming(state_.v() + band.first, band.size() * sizeof(float), state_.arrays(),
-                        (state_.array(1) - state_.array(0)) * sizeof(float));
-      events += delivery_.deliver(step, together, band, workspace.delivery, upcoming, state_);
-    }
+}
+
+// Once the static synapses have delivered to it. Appends to `fired`.
+void ModuleEngine::advance_band(Step step, const Slice& slice, NeuronRange band, Workspace& workspace,
+                                std::vector<NeuronId>& fired) {
+  const Tick tick = step / steps_;
+  OpenTick& shared = open_ticks_[tick % 2];
+  const auto first_slot = [](const Segment& segment) { return segment.slots.first; };
+  for (auto segment = std::ranges::lower_bound(slice.segments, band.first, {}, first_slot);
+       segment != slice.segments.end() && segment->slots.first < band.last; ++segment) {
+    const auto& [group, slots, stimuli] = *segment;
     learning_.deliver(lag_of(group->cell), slots, workspace.delivery.space, state_);
     if (fresh_input_)
       fresh_input_->add_previews(learning_, projection_changes_, step, slots, workspace.delivery.space);
@@ -214,14 +268,12 @@ std::uint64_t ModuleEngine::advance_neurons(Tick tick, Step step, const Slice& s
                  group->own ? group->own->advance(step, slots, currents, state_,
                                                   fresh_input_ ? &fresh_input_->state() : nullptr, spikes)
                             : advance_cells(*group, slots, currents, state_, spikes));
-    if (digests && slots.last == band.last) {
-      const std::uint32_t index = band.first / layout_.band_width();
-      band_digests_[index] = digest_of_band(index);
-    }
   }
-  interventions_.silence(tick, fired);
-  readout_.sample(step, slice.slots, state_, shared.probes);
-  return events;
+  if (precedes_digest(tick) && step + 1 == (tick + 1) * steps_) {
+    const std::uint32_t index = band.first / layout_.band_width();
+    band_digests_[index] = digest_of_band(index);
+  }
+  readout_.sample(step, band, state_, shared.probes);
 }
 
 void ModuleEngine::gather(Tick tick, bool only_sent, std::vector<NeuronId>& fired) const {
@@ -231,10 +283,12 @@ void ModuleEngine::gather(Tick tick, bool only_sent, std::vector<NeuronId>& fire
   }
 }
 
-const std::vector<NeuronId>& ModuleEngine::gather_step() {
-  fired_in_step_.clear();
-  for (const Slice& slice : slices_) join_fired(fired_in_step_, slice.fired_in_step, !slice.sources.empty());
-  return fired_in_step_;
+// Those of earlier rounds are left out.
+void ModuleEngine::deal_by_step(std::span<const NeuronId> spikes) {
+  for (const NeuronId spike : spikes) {
+    const std::uint32_t step = step_of(spike, steps_);
+    if (step >= step_) fired_by_step_[step].push_back(neuron_of(spike, steps_));
+  }
 }
 
 void ModuleEngine::close_step(Step step, const std::vector<NeuronId>& fired) {
@@ -242,16 +296,27 @@ void ModuleEngine::close_step(Step step, const std::vector<NeuronId>& fired) {
   events_ += delivery_.shared_events(step) + learning_.close(step);
 }
 
-void ModuleEngine::close_inner_step() {
+void ModuleEngine::close_round() {
   const FloatMode mode;
-  close_step(present_step(), gather_step());
-  ++step_;
+  const auto spikes_of = [parity = tick_ % 2](const Slice& slice) {
+    return std::span(slice.harvests[parity].fired).subspan(slice.harvests[parity].before_round);
+  };
+  // They are in other cores' caches, and every thread waits meanwhile.
+  for (const Slice& slice : slices_) __builtin_prefetch(spikes_of(slice).data());
+  for (const Slice& slice : slices_) deal_by_step(spikes_of(slice));
+  for (std::uint32_t step = step_; step < step_ + round_; ++step) {
+    // The cells' ascend, and then the sources'.
+    std::vector<NeuronId>& fired = fired_by_step_[step];
+    std::ranges::inplace_merge(fired, std::ranges::is_sorted_until(fired));
+    close_step(tick_ * steps_ + step, fired);
+  }
 }
 
 void ModuleEngine::close(TickOutput& output) {
   const FloatMode mode;
+  if (steps_ > 1) close_round();
   gather(tick_, false, output.fired);
-  close_step((tick_ + 1) * steps_ - 1, steps_ == 1 ? output.fired : gather_step());
+  if (steps_ == 1) close_step(tick_, output.fired);
   output.synaptic_events = std::exchange(events_, 0);
   for (const Slice& slice : slices_) output.synaptic_events += slice.harvests[tick_ % 2].events;
   output.probes = open_ticks_[tick_ % 2].probes;

@@ -46,7 +46,9 @@ bool can_be_narrowed(const Projection& projection, const Bundle& bundle, const S
   const bool targets_ascend =
       rule == Rule::kAllToAll || rule == Rule::kProbability || rule == Rule::kFixedIndegree;
   const bool one_lag = projection.to.ranges.size() == 1;
-  return targets_ascend && one_lag && !bundle.is_queued() && bundle.targets.size() <= layout.band_width() &&
+  // At finer steps each slice sums alone, and all would count the same narrowed events.
+  return layout.module().steps == 1 && targets_ascend && one_lag && !bundle.is_queued() &&
+         bundle.targets.size() <= layout.band_width() &&
          sure_bound(bundle.fullest_row(bundle.degree)) <= UINT16_MAX;
 }
 

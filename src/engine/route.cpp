@@ -12,14 +12,6 @@ constexpr Cost kCacheMissCost = 24;  // with others under way
 constexpr double kQueuedEventCost = 5;
 constexpr Cost kLeastLaneCost = 16'384;
 
-// A lower bound without branches, which would be mispredicted half the time.
-const NeuronId* first_from(const std::vector<NeuronId>& spikes, NeuronId neuron) {
-  const NeuronId* first = spikes.data();
-  std::size_t count = spikes.size();
-  for (; count > 1; count -= count / 2) first += first[count / 2 - 1] < neuron ? count / 2 : 0;
-  return first + (count != 0 && *first < neuron ? 1 : 0);
-}
-
 std::uint32_t rows_worth_keeping(const Bundle& bundle) {
   const std::uint32_t rows = bundle.subrows.strips_in_word() / bundle.strips;
   return rows >= 2 && bundle.rows_per_source >= 2 ? rows : 0;
@@ -99,10 +91,10 @@ void Route::make_room(std::size_t rows) {
 }
 
 void Route::admit(const std::vector<NeuronId>& spikes) {
-  if (spikes.empty()) return;
-  newest_ = first_from(spikes, bundle_->sources.first);
-  const std::uint32_t count = first_from(spikes, bundle_->sources.last) - newest_;
-  if (count == 0) return;
+  const std::span<const NeuronId> own = spikes_among(spikes, bundle_->sources);
+  if (own.empty()) return;
+  newest_ = own.data();
+  const std::uint32_t count = own.size();
   make_room(count);
   arrivals_[now_] = count;
   under_way_ += count;

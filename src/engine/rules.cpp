@@ -23,6 +23,14 @@ void count_in_pairs(const Bundle& bundle, std::span<std::uint32_t> words, std::s
   }
 }
 
+void transpose(std::span<const std::uint32_t> by_row, std::size_t columns,
+               std::span<std::uint32_t> by_column) {
+  auto next = by_column.begin();
+  for (std::size_t column = 0; column < columns; ++column) {
+    for (std::size_t at = column; at < by_row.size(); at += columns) *next++ = by_row[at];
+  }
+}
+
 // Deals each source's synapses out among its subrows, each subrow as likely as its share of targets and
 // delays. Within a subrow the targets are redrawn uniformly at delivery. Together that is exactly an
 // independent choice of target and delay for every synapse.
@@ -32,9 +40,11 @@ void deal_out(const std::vector<std::uint32_t>& degrees, const Key& key, double 
   const double mean = bundle.fullest_row(degree) * bundle.strip_share();
   // The table checks that no subrow is larger.
   const auto largest = static_cast<std::uint32_t>(std::min(sure_bound(mean), degree));
-  bundle.subrows = SubrowTable(bundle.rows(), bundle.strips, largest);
+  bundle.subrows = bundle.is_banded() ? SubrowTable(degrees.size(), bundle.subrows_per_source(), largest)
+                                      : SubrowTable(bundle.rows(), bundle.strips, largest);
   for_each_part(degrees.size(), work, parallel, [&](NeuronRange part) {
     std::vector<std::uint32_t> sizes(bundle.subrows_per_source());
+    std::vector<std::uint32_t> by_strip(bundle.is_banded() ? sizes.size() : 0);
     const SubrowGrid grid{bundle.rows_per_source, bundle.strips, bundle.targets.size(),
                           bundle.targets.first % bundle.strip_width, bundle.strip_width};
     const auto count = [first = sizes.data(), &grid](std::span<std::uint32_t> words) {
@@ -51,7 +61,8 @@ void deal_out(const std::vector<std::uint32_t>& degrees, const Key& key, double 
       } else if (sizes.size() > 1) {
         for_each_block(key, source, degrees[source], count);
       }
-      bundle.subrows.set_sizes(source * sizes.size(), before, sizes);
+      if (bundle.is_banded()) transpose(sizes, bundle.strips, by_strip);
+      bundle.subrows.set_sizes(source * sizes.size(), before, bundle.is_banded() ? by_strip : sizes);
     }
   });
 }

@@ -7,6 +7,12 @@
 #include "model/wiring.h"
 
 namespace myelin::engine {
+namespace {
+
+constexpr std::uint32_t kEnoughBands = 16;
+constexpr std::uint32_t kNarrowestBand = 2048;
+
+}  // namespace
 
 SlotLayout::SlotLayout(const ModuleSpec& module, NeuronRange own)
     : module_(module), first_slots_{0}, own_neurons_(own) {
@@ -18,6 +24,8 @@ SlotLayout::SlotLayout(const ModuleSpec& module, NeuronRange own)
     own_slots_.last += std::clamp(own.last, first, last) - first;
   }
   bands_ = std::bit_ceil((slots() + kWidestBand - 1) / kWidestBand);
+  // Threads share finer steps by whole bands only, so a small module needs more of them.
+  while (module.steps > 1 && bands_ < kEnoughBands && slots() / bands_ >= 2 * kNarrowestBand) bands_ *= 2;
   band_width_ = round_up((slots() + bands_ - 1) / bands_, kLanes);
 }
 

@@ -28,12 +28,19 @@ inline constexpr std::uint32_t kWidestBand = 16'384;
 
 // Slots are cut into equal *bands*, a power of two of them, each small enough for its input sums to stay in
 // the first-level cache. Bands are also what threads share out. Synapses are drawn band by band, so the
-// cut is part of the format, and depends on nothing but the module's populations.
+// cut is part of the format, and depends on nothing but the module's populations and step.
 class SlotLayout {
  public:
   explicit SlotLayout(const ModuleSpec& module) : SlotLayout(module, {0, module.size()}) {}
   // For a part, which computes only its `own` neurons and keeps the whole module's layout.
   SlotLayout(const ModuleSpec& module, NeuronRange own);
+
+  // For what sees to only some of the own slots.
+  SlotLayout owning(NeuronRange slots) const {
+    SlotLayout narrower = *this;
+    narrower.own_slots_ = slots;
+    return narrower;
+  }
 
   const ModuleSpec& module() const { return module_; }
   std::uint32_t slots() const { return first_slots_.back(); }

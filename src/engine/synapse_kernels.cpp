@@ -140,6 +140,11 @@ std::uint64_t sum(const Subrows& subrows, const StripSums& to) {
   });
 }
 
+// For bucket_kernels.cpp, which fills its own batches with redrawn words.
+void sum_words(const Subrows& subrows, const Batch& batch, std::size_t size, const StripSums& to) {
+  kSumBatch<false>[static_cast<std::size_t>(subrows.bundle.weights.kind)](subrows, batch, size, to);
+}
+
 void queue(const Subrows& subrows, std::vector<Event>* queues, std::uint32_t now) {
   const bool stored = subrows.bundle.is_stored();
   const auto kernel = (stored ? kQueueBatch<true>

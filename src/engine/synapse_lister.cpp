@@ -24,9 +24,14 @@ void SynapseLister::append(const Bundle& bundle, NeuronId source) {
     const std::uint32_t strip = subrow % bundle.strips;
     const std::uint32_t row = source * bundle.rows_per_source + subrow / bundle.strips;
     const LocatedRows located(bundle, {&row, 1}, sizes.data(), places.data());
-    if (strip == 0) located.gather({0, 1});
-    if (bundle.subrows.size(row, strip) == 0) continue;
-    queue_subrows({bundle, strip, {&row, 1}, located.subrows(strip)}, queues_.data(), 0);
+    if (bundle.is_banded()) {
+      sizes[0] = bundle.subrows.size(source, strip * bundle.rows_per_source + subrow / bundle.strips);
+    } else if (strip == 0) {
+      located.gather({0, 1});
+    }
+    const LocatedSubrows found = located.subrows(bundle.is_banded() ? 0 : strip);
+    if (found.reader.size(*found.sizes) == 0) continue;
+    queue_subrows({bundle, strip, {&row, 1}, found}, queues_.data(), 0);
     const NeuronId first = bundle.slots_of_strip(strip).first - bundle.targets.first;
     for (std::uint32_t wait = 0; wait < bundle.waits; ++wait) {
       const auto delay = static_cast<std::uint16_t>(bundle.min_delay + subrow / bundle.strips + wait);

@@ -26,6 +26,7 @@ struct Bell {
   // With factors that give this deviation to within 1e-5, unless it is too small for whole numbers to do so.
   static std::optional<Bell> with_deviation(double deviation);
 
+  bool operator==(const Bell&) const = default;
   double deviation() const;
   std::int32_t at(std::uint32_t word) const {
     std::int32_t sum = 0;
@@ -58,6 +59,7 @@ struct Weights {
   float slope = 0;
   Bell bell;
 
+  bool operator==(const Weights&) const = default;
   bool are_drawn() const { return kind != Kind::kConstant && kind != Kind::kListed; }
 };
 

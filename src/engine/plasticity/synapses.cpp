@@ -14,13 +14,15 @@ bool can_be_redrawn(const Bundle& bundle) { return !bundle.is_stored() && !bundl
 Bundle shape_of(std::span<const Bundle> bundles, NeuronRange own_slots) {
   const Bundle& widest = *std::ranges::max_element(bundles, {}, &Bundle::strip_width);
   const auto [soonest, latest] = std::ranges::minmax_element(bundles, {}, &Bundle::min_delay);
+  const std::uint32_t bands = std::max(widest.strip_bands, widest.unbanded_strip_bands);
+  const std::uint32_t width = widest.strip_width / widest.strip_bands * bands;
   Bundle shape{.sources = widest.sources,
                .targets = widest.targets,
                .min_delay = soonest->min_delay,
                .rows_per_source = latest->min_delay + latest->delays() - soonest->min_delay,
-               .strip_bands = widest.strip_bands,
-               .strip_width = widest.strip_width,
-               .first_strip = own_slots.first / widest.strip_width,
+               .strip_bands = bands,
+               .strip_width = width,
+               .first_strip = own_slots.first / width,
                .weights = widest.weights,
                .key = widest.key};
   shape.strips = (own_slots.last - 1) / shape.strip_width - shape.first_strip + 1;

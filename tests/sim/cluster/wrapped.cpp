@@ -39,6 +39,7 @@ class WatchedEngine final : public Engine {
     see(output, Cluster::current()->world().now());
   }
 
+  bool has_rounds() const override { return engine_->has_rounds(); }
   std::size_t slices() const override { return engine_->slices(); }
   bool sends(std::size_t slice) const override { return engine_->sends(slice); }
   bool may_overlap(const Intake& intake) const override { return engine_->may_overlap(intake); }

@@ -148,12 +148,12 @@ TEST(Stages, OfFineStepsGiveTheSameBitsInAnyOrder) {
     const Model model = in_finer_steps(random_model(largest, largest, 0), {5, 1, 10}, true);
     EXPECT_GT(expect_same_bits_in_any_order(model, 5).second, 13 * kStagedTicks);
   }
-  // Here the synapses have pieces too.
+  // Here no spike acts within its tick, so the slices never meet.
   const Model busy =
       seeded("step = 0.25\n" + module("a") + population("s", 8000, "SpikeSourcePoisson", "rate = 500") +
              module("b") + population("t", 300, "IF_curr_exp") + probe("b") +
              projection("a", "b", "{fixed_outdegree = 400}", 0.0002, "{normal = [1, 0.3], min = 1}"));
-  EXPECT_GT(expect_same_bits_in_any_order(busy, 5).second, 12 * kStagedTicks);
+  EXPECT_EQ(expect_same_bits_in_any_order(busy, 5).second, 0);
 }
 
 TEST(Stages, MakeTheDigestThatTheStateAloneGives) {

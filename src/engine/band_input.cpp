@@ -1,0 +1,161 @@
+#include "engine/band_input.h"
+
+#include <bit>
+
+namespace myelin::engine {
+
+void BandInput::add(const Bundle& bundle, std::span<const InputChannels::Origin> origins) {
+  for (const Step lag : {0, 1}) {
+    if (!lags_.has_lag(overlap(own_, bundle.targets), lag)) continue;
+    Inflow& inflow = inflows_.emplace_back(&bundle, lag);
+    for (const auto [history, reach] : origins) {
+      MYELIN_CHECK(bundle.min_delay + lag >= reach);
+      history->keep(reach, bundle.min_delay + bundle.delays() - 1 + lag);
+      inflow.histories.push_back(history);
+    }
+  }
+}
+
+BandInput::Channel& BandInput::channel_for(const Inflow& inflow) {
+  const Bundle& bundle = *inflow.bundle;
+  const NeuronRange slots = bundle.slots_of_strip(strip_of(bundle));
+  const auto suits = [&](const Channel& channel) {
+    const Bundle& first = *channel.first->bundle;
+    const int shift = bundle.weights.exponent - first.weights.exponent;
+    return channel.slots.first == slots.first && channel.slots.last == slots.last &&
+           channel.first->lag == inflow.lag && !first.gain && !bundle.gain &&
+           first.weights.inhibitory == bundle.weights.inhibitory && first.receptors == bundle.receptors &&
+           std::bit_width(bundle.weights.largest) + shift <= kSummedWeightBits;
+  };
+  if (const auto found = std::ranges::find_if(channels_, suits); found != channels_.end()) return *found;
+  return channels_.emplace_back(&inflow, slots,
+                                lags_.has_lag(overlap(own_, {slots.first, slots.first + 1}), inflow.lag));
+}
+
+WaitingSynapses& BandInput::waiting_for(const Inflow& inflow) {
+  const Bundle& bundle = *inflow.bundle;
+  Channel& channel = channel_for(inflow);
+  for (WaitingSynapses* waiting : channel.waiting) {
+    if (waiting->bundle->weights == bundle.weights && waiting->streams.size() <= UINT16_MAX) return *waiting;
+  }
+  const int shift = bundle.weights.exponent - channel.first->bundle->weights.exponent;
+  return *channel.waiting.emplace_back(&waiting_.emplace_back(&bundle, strip_of(bundle), shift));
+}
+
+// A table for each of many sparse bundles would never be in cache.
+const DelayDraw* BandInput::shared(const DelayDraw& delays) const {
+  const auto same =
+      std::ranges::find_if(feeds_, [&](const Feed& feed) { return *feed.strip.delays == delays; });
+  return same != feeds_.end() ? same->strip.delays : &delays;
+}
+
+void BandInput::plan_channels() {
+  feeds_.clear();
+  channels_.clear();
+  waiting_.clear();
+  std::ranges::stable_sort(inflows_, {},
+                           [](const Inflow& inflow) { return inflow.bundle->weights.exponent; });
+  for (Inflow& inflow : inflows_) {
+    const Bundle& bundle = *inflow.bundle;
+    inflow.is_scaled = bundle.gain.has_value();
+    WaitingSynapses& waiting = waiting_for(inflow);
+    if (inflow.histories.empty()) continue;
+    if (bundle.is_queued()) {
+      waiting.words.span(bundle.delays() + steps_);
+    } else {
+      waiting.subrows.span(bundle.delays() + steps_);
+      waiting.usual_subrow = std::max(waiting.usual_subrow, bundle.usual_subrow);
+    }
+    const BandedStrip strip{bundle.sources,
+                            bundle.subrows.words_from(strip_of(bundle) * bundle.rows_per_source),
+                            bundle.rows_per_source,
+                            bundle.waits,
+                            bundle.usual_subrow,
+                            static_cast<std::uint32_t>(waiting.streams.size()),
+                            shared(bundle.delay_draw),
+                            &waiting};
+    waiting.streams.push_back({bundle.key, bundle.strips_before() + strip_of(bundle)});
+    for (const History* history : inflow.histories)
+      feeds_.push_back({history, bundle.min_delay + inflow.lag, strip});
+  }
+}
+
+void BandInput::admit(Step first, std::uint32_t steps) {
+  struct Arrival {
+    const BandedStrip* strip;
+    std::span<const NeuronId> spikes;
+    Step due;
+  };
+  thread_local std::vector<Arrival> arrivals;
+  arrivals.clear();
+  // The tables are in main memory, so all their entries are fetched together first.
+  Burst burst;
+  for (const auto& [history, age, strip] : feeds_) {
+    for (Step due = first; due < first + steps; ++due) {
+      const std::span<const NeuronId> spikes = spikes_among(history->at(due - age), strip.sources);
+      if (spikes.empty()) continue;
+      arrivals.push_back({&strip, spikes, due});
+      for (const NeuronId neuron : spikes)
+        burst.add(strip.entries_of(neuron), (strip.rows_per_source + 1) * strip.table.entry_bytes);
+    }
+  }
+  burst.fetch();
+  for (const auto& [strip, spikes, due] : arrivals) put_in_buckets(*strip, spikes, due);
+}
+
+std::uint64_t BandInput::deliver(Step step, SumSpace& space, Upcoming& upcoming, CellState& state) {
+  std::uint64_t events = 0;
+  for (const auto& [first, slots, counted, all_waiting] : channels_) {
+    PartialSums* sums = nullptr;
+    for (WaitingSynapses* waiting : all_waiting) {
+      if (!waiting->has(step)) continue;
+      if (sums == nullptr) {
+        // Always the same size, and so the same memory.
+        const std::uint32_t origin = round_down(slots.first, kLanes);
+        sums = &space.open(0, {origin, origin + kWidestBand});
+        sums->touched = slots;
+      }
+      const std::uint64_t summed = sum_buckets(
+          *waiting, step,
+          {sums->sums + (slots.first - sums->origin), slots.first, sums->carries, upcoming, slots});
+      events += counted ? summed : 0;
+    }
+    if (sums == nullptr) continue;
+    const Bundle& bundle = *first->bundle;
+    auto unit = std::bit_cast<float>((bundle.weights.exponent + 127) << 23);
+    if (bundle.gain) unit = static_cast<float>(unit * bundle.gain->at(step - first->lag));
+    const auto carries = bundle.gain ? SumSpace::Carries::kCounted : SumSpace::Carries::kOneByOne;
+    for (const LagRun& run : lags_.lag_runs()) {
+      const NeuronRange reached = overlap(overlap(slots, own_), run.slots);
+      if (run.lag != first->lag || is_empty(reached)) continue;
+      state.for_each_inlet(bundle.receptors, bundle.weights.inhibitory, reached,
+                           [&](NeuronRange some, std::span<const Inlet> inlets) {
+                             space.fold({&sums, 1}, some, unit, inlets, carries);
+                           });
+    }
+  }
+  return events;
+}
+
+void BandInput::restore(Step step) {
+  plan_channels();
+  Step longest = 0;
+  for (const Inflow& inflow : inflows_) longest = std::max<Step>(longest, inflow.bundle->delays());
+  for (Step past = std::max<Step>(step - longest + 1, 0); past < step; ++past) {
+    for (const auto& [history, age, strip] : feeds_) {
+      if (step - past < strip.rows_per_source * strip.waits)
+        put_in_buckets(strip, spikes_among(history->at(past - age), strip.sources), past);
+    }
+    for (WaitingSynapses& waiting : waiting_) {
+      waiting.words.drop(past);
+      waiting.subrows.drop(past);
+    }
+  }
+}
+
+bool BandInput::is_stale() const {
+  return std::ranges::any_of(
+      inflows_, [](const Inflow& inflow) { return inflow.is_scaled != inflow.bundle->gain.has_value(); });
+}
+
+}  // namespace myelin::engine

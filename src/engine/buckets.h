@@ -1,0 +1,84 @@
+#pragma once
+
+#include <bit>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/errors.h"
+
+namespace myelin::engine {
+
+// A ring of unordered lists, one for each coming step. They share a pool of chunks, so memory follows what is
+// waiting, and the chunk that was read last, which is still in cache, is the next to be written.
+template <class T>
+class Buckets {
+ public:
+  static constexpr std::uint32_t kChunk = 512 / sizeof(T);
+
+  // Small enough to stay in registers. Only one may be in use at a time.
+  class Writer {
+   public:
+    explicit Writer(Buckets& buckets)
+        : buckets_(buckets),
+          items_(buckets.items_.data()),
+          ends_(buckets.ends_.data()),
+          mask_(buckets.ends_.size() - 1) {}
+
+    [[gnu::always_inline]] void push(std::uint32_t step, T item) {
+      std::uint32_t end = ends_[step & mask_];
+      if (end % kChunk == 0) [[unlikely]] {
+        end = buckets_.chunk_after(end);
+        items_ = buckets_.items_.data();
+      }
+      items_[end] = item;
+      ends_[step & mask_] = end + 1;
+    }
+
+   private:
+    Buckets& buckets_;
+    T* items_;
+    std::uint32_t* ends_;
+    std::uint32_t mask_;
+  };
+
+  // While all are empty.
+  void span(std::uint32_t steps) { ends_.resize(std::max<std::size_t>(ends_.size(), std::bit_ceil(steps))); }
+  bool has(std::uint32_t step) const { return ends_[step & (ends_.size() - 1)] != 0; }
+
+  // Takes a chunk from a bucket that has one. All of the chunk may be read, until the next push.
+  [[gnu::always_inline]] std::span<const T> pop(std::uint32_t step) {
+    std::uint32_t& end = ends_[step & (ends_.size() - 1)];
+    const std::uint32_t chunk = (end - 1) / kChunk;
+    const std::span<const T> items(items_.data() + chunk * kChunk, end - chunk * kChunk);
+    end = std::exchange(links_[chunk], std::exchange(free_, (chunk + 1) * kChunk));
+    for (std::uint32_t at = 0; end != 0 && at < kChunk; at += 64 / sizeof(T))
+      __builtin_prefetch(items_.data() + (end - kChunk + at));
+    return items;
+  }
+  void drop(std::uint32_t step) {
+    while (has(step)) pop(step);
+  }
+
+ private:
+  [[gnu::noinline]] std::uint32_t chunk_after(std::uint32_t end) {
+    if (free_ == 0) {
+      MYELIN_CHECK(items_.size() < UINT32_MAX - kChunk);
+      items_.resize(items_.size() + kChunk);
+      links_.push_back(0);
+      free_ = items_.size();
+    }
+    const std::uint32_t first = free_ - kChunk;
+    free_ = std::exchange(links_[first / kChunk], end);
+    return first;
+  }
+
+  // A list, also that of the free chunks, is known by where its last chunk's items end, or by 0 if it is
+  // empty.
+  std::vector<T> items_;
+  std::vector<std::uint32_t> links_;  // by chunk: the rest of its list
+  std::vector<std::uint32_t> ends_{0};
+  std::uint32_t free_ = 0;
+};
+
+}  // namespace myelin::engine
