@@ -3,6 +3,7 @@
 #include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 
+#include <atomic>
 #include <mutex>
 #include <new>
 
@@ -13,6 +14,8 @@ namespace {
 
 constexpr std::size_t kHugePage = std::size_t{2} << 20U;
 constexpr std::size_t kSharedBytes = 4 * kHugePage;
+
+std::atomic<std::size_t> bytes_in_use = 0;
 
 // The kernel zeroes each page when it is first touched, so threads that fill an array share that work.
 std::shared_ptr<char> map_huge_pages(std::size_t bytes) {
@@ -53,7 +56,10 @@ std::shared_ptr<void> allocate_memory(std::size_t bytes) {
   std::shared_ptr<char> memory =
       bytes <= kSharedBytes / 2 ? take_shared(bytes) : map_huge_pages(round_up(bytes, kHugePage));
   ASAN_UNPOISON_MEMORY_REGION(memory.get(), bytes);
-  return memory;
+  bytes_in_use += bytes;
+  return {memory.get(), [memory, bytes](void* /*first*/) { bytes_in_use -= bytes; }};
 }
+
+std::size_t allocated_bytes() { return bytes_in_use; }
 
 }  // namespace myelin::engine

@@ -12,6 +12,8 @@ inline constexpr std::uint32_t kLanes = 16;
 
 // Zeroed, and on huge pages. For what lives about as long as an engine.
 std::shared_ptr<void> allocate_memory(std::size_t bytes);
+// What is now in use of that, in the whole process.
+std::size_t allocated_bytes();
 
 // A zeroed array of numbers that vector code may read, and rewrite, up to 144 values past its end.
 template <class T>

@@ -10,6 +10,7 @@
 #include <random>
 #include <utility>
 
+#include "engine/buffer.h"
 #include "engine/engine.h"
 #include "engine/slot_layout.h"
 #include "protocol/raster.h"
@@ -50,6 +51,11 @@ double resident_bytes() {
   double resident = 0;
   std::ifstream("/proc/self/statm") >> mapped >> resident;
   return resident * static_cast<double>(sysconf(_SC_PAGESIZE));
+}
+
+double allocated_bytes() {
+  const struct mallinfo2 heap = mallinfo2();
+  return static_cast<double>(heap.uordblks + heap.hblkhd + engine::allocated_bytes());
 }
 
 // In a run, other modules have had the core since the last tick.
@@ -342,11 +348,27 @@ class Bench {
   Clock::time_point deadline_ = Clock::time_point::max();
 };
 
-}  // namespace
+// A module that has been timed, and still has its memory.
+struct Timed {
+  // `taken` is what the bench was found to take.
+  Timings with_bytes(double taken) const {
+    // Not all of the least grows with the targets, so only the rest is scaled.
+    const double rest = taken + beyond_least;
+    Timings all = timings;
+    all.bytes += std::clamp(rest, 0.0, kBenchBytes) + std::max(rest - kBenchBytes, 0.0) / timings.scale;
+    return all;
+  }
 
-Timings time_module(const BenchSetting& setting, ModuleId module, const std::vector<const Stimulus*>& stimuli,
-                    const std::vector<const Stretch*>& stretches) {
-  Rig rig = isolate(setting.model, setting.wiring.modules[module], module);
+  Timings timings;          // with only the bytes that are known beforehand
+  double beyond_least = 0;  // its checkpoints, less what of those bytes the bench has
+  std::shared_ptr<Rig> rig;
+  std::unique_ptr<Bench> bench;
+};
+
+Timed time_on_bench(const BenchJob& job, const std::function<void()>& before_building) {
+  const auto& [setting, module, stimuli, stretches] = job;
+  const auto whole = std::make_shared<Rig>(isolate(setting.model, setting.wiring.modules[module], module));
+  Rig& rig = *whole;
   // No link carries spikes before its reach has passed, and a change of rate takes the rest of the delays.
   const Step steps = rig.model.modules[0].steps;
   Tick lead_in = 0;
@@ -382,24 +404,25 @@ Timings time_module(const BenchSetting& setting, ModuleId module, const std::vec
   // An event or a cell's update may take many times the usual, which only running them shows. The next
   // attempt then has fewer sources as well as targets, so that a spike keeps its synapses and an event its
   // cost.
-  double thinned = 1;
+  double thinned = std::min(1.0, setting.share / affordable);
   if (steps > 1) {
     const double fewest = kFewestTimedNeurons / rig.model.modules[0].size();
-    thinned = std::min(1.0, std::max(fewest, setting.most_ticks / (kFineStepWork * ticks)) / affordable);
+    thinned = std::min(thinned, std::max(fewest, setting.most_ticks / (kFineStepWork * ticks)) / affordable);
   }
   for (int attempt = 0;; ++attempt) {
     double scale = affordable * thinned;
-    std::optional<Rig> small;
-    if (scale < 1) scale = shrink_to(small.emplace(rig), scale, thinned, setting.most_bytes);
-    const Rig& tried = small ? *small : rig;
+    Timed timed{.rig = scale < 1 ? std::make_shared<Rig>(rig) : whole};
+    if (scale < 1) scale = shrink_to(*timed.rig, scale, thinned, setting.most_bytes);
+    const Rig& tried = *timed.rig;
 
     clear_cache();  // whose memory is not the module's
-    const double bytes_before = resident_bytes();
+    before_building();
     const double fewest = kFewestTimedNeurons / tried.model.modules[0].size();
     const bool is_last = is_plastic(rig) || attempt == kShrinkings || fewest > 0.5;
-    Bench bench(setting, tried, is_last ? 0 : planned);
+    timed.bench = std::make_unique<Bench>(setting, tried, is_last ? 0 : planned);
+    Bench& bench = *timed.bench;
     bench.warm_up(all_heard, lead_in, *stretches.front());
-    Timings timings{.scale = scale};
+    Timings& timings = timed.timings = {.bytes = least, .scale = scale};
     for (Tick end = lead_in + each; const Stretch* stretch : stretches) {
       bench.run_to(end - kTimedTicks, *stretch);
       if (bench.excess()) break;
@@ -413,15 +436,35 @@ Timings time_module(const BenchSetting& setting, ModuleId module, const std::vec
     }
     // The first such ticks allocate, and an interrupt only ever adds to a stage.
     for (Tick tick = 0; tick < kTimedTicksOfMany; ++tick) bench.time_stages(*stretches.back(), timings);
-    const double bytes = resident_bytes() - bytes_before;
-    // Not all of the least grows with the targets, so only the rest is scaled.
-    const double rest =
-        bytes + kCheckpointsHeld * static_cast<double>(bench.state_bytes()) - bytes_of_module(tried.model);
-    timings.bytes = least + std::clamp(rest, 0.0, kBenchBytes) + std::max(rest - kBenchBytes, 0.0) / scale;
+    timed.beyond_least =
+        kCheckpointsHeld * static_cast<double>(bench.state_bytes()) - bytes_of_module(tried.model);
     for (const std::uint32_t index : setting.wiring.modules[module].projections)
       timings.bytes += bytes_until_built(setting.model.projections[index]);
-    return timings;
+    return timed;
   }
+}
+
+}  // namespace
+
+Timings time_module(const BenchSetting& setting, ModuleId module, const std::vector<const Stimulus*>& stimuli,
+                    const std::vector<const Stretch*>& stretches) {
+  double before = 0;
+  const Timed timed =
+      time_on_bench({setting, module, stimuli, stretches}, [&] { before = resident_bytes(); });
+  return timed.with_bytes(resident_bytes() - before);
+}
+
+std::vector<Timings> time_side_by_side(const std::vector<BenchJob>& jobs, Parallel& team) {
+  std::vector<Timed> all(jobs.size());
+  team.for_each(jobs.size(), [&](std::size_t index) { all[index] = time_on_bench(jobs[index], [] {}); });
+  // They share pages, so each one's memory is what it gives back.
+  std::vector<Timings> timings;
+  for (double before = allocated_bytes(); Timed & timed : all) {
+    timed.bench.reset();
+    timings.push_back(timed.with_bytes(before - allocated_bytes()));
+    before = allocated_bytes();
+  }
+  return timings;
 }
 
 }  // namespace myelin::trial

@@ -24,10 +24,22 @@ struct BenchSetting {
   double most_bytes;     // a larger module is timed in miniature
   double most_ticks;     // and so is one that needs more ticks than this
   Nanos most_time;       // for the ticks that are not timed
+  double share = 1;      // the most that is kept, of the module's neurons and of its sources
 };
 
 // `stimuli` are those of the module. The busiest stretch comes last.
 Timings time_module(const BenchSetting& setting, ModuleId module, const std::vector<const Stimulus*>& stimuli,
                     const std::vector<const Stretch*>& stretches);
+
+// The arguments of such a call.
+struct BenchJob {
+  BenchSetting setting;
+  ModuleId module;
+  std::vector<const Stimulus*> stimuli;
+  std::vector<const Stretch*> stretches;
+};
+
+// Each on one of the team's threads, and all in memory together. No two may share a yardstick.
+std::vector<Timings> time_side_by_side(const std::vector<BenchJob>& jobs, Parallel& team);
 
 }  // namespace myelin::trial

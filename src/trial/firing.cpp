@@ -38,7 +38,7 @@ double scale_for(const Model& model, Tick ticks) {
     bytes += expected_bytes(model, wiring, module);
   const double wholes = std::max({1.0, neurons / kWholeNeurons, synapses / kWholeSynapses});
   const double length = std::clamp(static_cast<double>(ticks) / kUsualTicks, 1.0, std::min(wholes, kLongest));
-  return std::min({1 / std::sqrt(wholes), kMostWholes / wholes, kMostBytes / bytes}) / std::sqrt(length);
+  return std::min({1 / std::sqrt(wholes * length), kMostWholes / (wholes * length), kMostBytes / bytes});
 }
 
 // Shrinking leaves the number of these, so a model with very many is followed for less long.

@@ -1,6 +1,7 @@
 #include "trial/pooling.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "model/cells.h"
 #include "placement/memory.h"
@@ -23,18 +24,23 @@ double median(const std::vector<ModuleId>& modules, const auto& value_of) {
 
 }  // namespace
 
-void pool_like_modules(const Model& model, const Wiring& wiring, const std::vector<double>& busyness,
-                       std::vector<ModuleCost>& costs) {
+std::vector<std::vector<ModuleId>> modules_by_build(const Model& model, const Wiring& wiring) {
   std::map<Build, std::vector<ModuleId>> by_build;
-  for (ModuleId module = 0; module < costs.size(); ++module) {
+  for (ModuleId module = 0; module < model.modules.size(); ++module) {
     Build build{{}, least_bytes(model, wiring, module)};
     for (const Population& population : model.modules[module].populations)
       build.first.emplace_back(spec_of(population).name,
                                population.neurons.size() * model.modules[module].steps);
     by_build[build].push_back(module);
   }
+  const auto lists = std::views::values(by_build);
+  return {lists.begin(), lists.end()};
+}
+
+void pool_like_modules(const Model& model, const Wiring& wiring, const std::vector<double>& busyness,
+                       std::vector<ModuleCost>& costs) {
   const auto unit_cost = [&](ModuleId module) { return costs[module].cores / busyness[module]; };
-  for (const auto& [build, modules] : by_build) {
+  for (const std::vector<ModuleId>& modules : modules_by_build(model, wiring)) {
     const double usual = median(modules, unit_cost);
     const double serial = median(modules, [&](ModuleId module) { return costs[module].serial; });
     for (const ModuleId module : modules) {

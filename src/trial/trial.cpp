@@ -8,9 +8,11 @@
 #include "placement/upkeep.h"
 #include "platform/posix/compute_pool.h"
 #include "protocol/setup.h"
+#include "trial/abridging.h"
 #include "trial/bench.h"
 #include "trial/phases.h"
 #include "trial/pooling.h"
+#include "trial/size.h"
 
 namespace myelin {
 namespace {
@@ -39,6 +41,15 @@ class Curve {
  private:
   using Point = std::pair<double, double>;
   std::vector<Point> points_;
+};
+
+// A module, as far as the trial has come with it.
+struct Subject {
+  std::vector<double> busy;           // by stretch
+  std::vector<const Stretch*> timed;  // ascending in that
+  Timings timings;
+  Curve curve;
+  double speed = 0;  // of the core, while it was timed
 };
 
 class Trial {
@@ -71,18 +82,23 @@ class Trial {
 
   Costs costs() {
     Costs costs{.activity = activity()};
-    std::vector<double> speeds;  // of the core, while each was timed
-    const auto modules = static_cast<double>(model_.modules.size());
+    for (ModuleId module = 0; module < model_.modules.size(); ++module) add_subject(module);
+    const std::vector<Abridgement> abridged = abridge(model_, wiring_, busyness_, options_.most_building);
+    abridged.empty() ? time_in_turn() : time_abridged(abridged);
+    std::vector<double> speeds;
+    std::vector<double> mean_busyness;
     for (ModuleId module = 0; module < model_.modules.size(); ++module) {
-      costs.modules.push_back(cost_of(module));
-      speeds.push_back(yardstick_.take_speed());
-      options_.tell((1 + (module + 1) / modules) / 2);
+      const Subject& like = subjects_[abridged.empty() ? module : abridged[module].like];
+      costs.modules.push_back(cost_of(module, like.curve, like.timings));
+      speeds.push_back(like.speed);
+      mean_busyness.push_back(busyness_[module].mean);
     }
     find_phases(firing_.stretches, cores_, costs);
-    costs.speed = static_cast<float>(std::reduce(speeds.begin(), speeds.end()) / modules);
+    costs.speed =
+        static_cast<float>(std::reduce(speeds.begin(), speeds.end()) / static_cast<double>(speeds.size()));
     for (ModuleId module = 0; module < model_.modules.size(); ++module)
       costs.modules[module].scale(speeds[module] / costs.speed);
-    pool_like_modules(model_, wiring_, mean_busyness_, costs.modules);
+    pool_like_modules(model_, wiring_, mean_busyness, costs.modules);
     for (ModuleId module = 0; module < model_.modules.size(); ++module)
       add_upkeep(module, costs.modules[module]);
     return costs;
@@ -158,28 +174,81 @@ class Trial {
     cost.bytes += cost.tail_bytes;
   }
 
-  ModuleCost cost_of(ModuleId module) {
+  void add_subject(ModuleId module) {
     const std::vector<Stretch>& stretches = firing_.stretches;
-    std::vector<double> busy;
+    std::vector<double>& busy = subjects_.emplace_back().busy;
     double mean = busyness(module, firing_.mean);
     for (const Stretch& stretch : stretches) {
       busy.push_back(busyness(module, stretch.rates) + draws(module, stretch.middle));
       mean += stretch.share * draws(module, stretch.middle);
     }
-    mean_busyness_.push_back(mean);
     const auto usual = std::ranges::min_element(busy, {}, [&](double one) { return std::abs(one - mean); });
     const auto [least, most] = std::ranges::minmax_element(busy);
-    std::vector<const Stretch*> timed;
+    busyness_.push_back({mean, *most});
+    std::vector<const Stretch*>& timed = subjects_.back().timed;
     if (*least * kNotablyOff < *usual) timed.push_back(&stretches[least - busy.begin()]);
     timed.push_back(&stretches[usual - busy.begin()]);
     if (*most > kNotablyOff * *usual) timed.push_back(&stretches[most - busy.begin()]);
+  }
 
-    const Timings timings = time_module(
-        {model_, wiring_, segments_, team_, yardstick_, options_.most_bytes, most_ticks_, time_for(module)},
-        module, stimuli_[module], timed);
-    Curve curve;
-    for (std::size_t index = 0; index < timed.size(); ++index)
-      curve.add(busy[timed[index] - stretches.data()], timings.cores[index]);
+  void note(ModuleId module, Timings timings, Yardstick& yardstick) {
+    Subject& subject = subjects_[module];
+    for (std::size_t index = 0; const Stretch* stretch : subject.timed)
+      subject.curve.add(subject.busy[stretch - firing_.stretches.data()], timings.cores[index++]);
+    subject.timings = std::move(timings);
+    subject.speed = yardstick.take_speed();
+  }
+
+  void tell_timed(std::size_t done, std::size_t all) const {
+    options_.tell((1 + static_cast<double>(done) / static_cast<double>(all)) / 2);
+  }
+
+  BenchSetting setting_for(ModuleId module, Parallel& parallel, Yardstick& yardstick) const {
+    return {model_,      wiring_,         segments_, parallel, yardstick, options_.most_bytes,
+            most_ticks_, time_for(module)};
+  }
+
+  void time_in_turn() {
+    Yardstick yardstick;
+    for (ModuleId module = 0; module < subjects_.size(); ++module) {
+      note(module,
+           time_module(setting_for(module, team_, yardstick), module, stimuli_[module],
+                       subjects_[module].timed),
+           yardstick);
+      tell_timed(module + 1, subjects_.size());
+    }
+  }
+
+  // In groups that fit the memory, and whose modules take about as long.
+  void time_abridged(const std::vector<Abridgement>& abridged) {
+    std::vector<ModuleId> order;
+    for (ModuleId module = 0; module < abridged.size(); ++module) {
+      if (abridged[module].like == module) order.push_back(module);
+    }
+    std::ranges::stable_sort(order, std::greater(), [&](ModuleId module) { return abridged[module].work; });
+    std::vector<std::optional<Yardstick>> yardsticks(
+        std::min(order.size(), std::size_t{2} * options_.threads));
+    team_.for_each(yardsticks.size(), [&](std::size_t index) { yardsticks[index].emplace(); });
+    Serial serial;
+    for (std::size_t next = 0; next < order.size(); tell_timed(next, order.size())) {
+      std::vector<BenchJob> jobs;
+      for (double bytes = 0; next < order.size() && jobs.size() < yardsticks.size(); ++next) {
+        const ModuleId module = order[next];
+        bytes += expected_bytes(model_, wiring_, module) * abridged[module].share;
+        if (!jobs.empty() && 2 * bytes > options_.most_bytes) break;
+        BenchSetting setting = setting_for(module, serial, yardsticks[jobs.size()].value());
+        setting.share = abridged[module].share;
+        jobs.push_back({setting, module, stimuli_[module], subjects_[module].timed});
+      }
+      std::vector<Timings> timings = time_side_by_side(jobs, team_);
+      for (std::size_t index = 0; const BenchJob& job : jobs)
+        note(job.module, std::move(timings[index++]), job.setting.yardstick);
+    }
+  }
+
+  ModuleCost cost_of(ModuleId module, const Curve& curve, const Timings& timings) {
+    const std::vector<Stretch>& stretches = firing_.stretches;
+    const std::vector<double>& busy = subjects_[module].busy;
     // A stretch may join a burst to a long calm, whose weight the burst must not get. So the stretches give
     // only the bend of the curve, and the mean rates its height.
     double cores = 0;
@@ -189,7 +258,7 @@ class Trial {
       cores += stretches[index].share * curve(busy[index]);
       weighed += stretches[index].share * busy[index];
     }
-    return {.cores = cores * curve(mean) / curve(weighed),
+    return {.cores = cores * curve(busyness_[module].mean) / curve(weighed),
             .serial = timings.serial,
             .bytes = timings.bytes,
             .staged = timings.staged};
@@ -216,11 +285,11 @@ class Trial {
   Wiring wiring_;
   Segments segments_;
   posix::ComputePool team_;
-  Yardstick yardstick_;
   Firing firing_;
   std::vector<std::vector<const Stimulus*>> stimuli_;  // by module
   std::vector<std::vector<const Stimulus*>> noises_;   // those of them that draw
-  std::vector<double> mean_busyness_;                  // by module
+  std::vector<Subject> subjects_;                      // by module
+  std::vector<Busyness> busyness_;                     // by module
   std::vector<std::vector<float>> cores_;              // by stretch, then module
   double most_ticks_ = 0;                              // of each module at its full size
   double all_busyness_ = 0;
