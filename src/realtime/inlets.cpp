@@ -104,6 +104,7 @@ void Inlets::take(FeedId id, Tick from, Tick to, ByteView data) {
   Track& heard = context_.heard[id];
   if (to <= heard.to()) return;
   const Feed& feed = context_.run->feeds[id];
+  if (feed.kind == Feed::Kind::kLink && data.empty()) return heard.pad_to(to);
   feed.decode(data, from, to, scratch_);
   if (feed.kind != Feed::Kind::kLink) return heard.extend(scratch_);
   while (heard.to() < to) heard.push(packed(scratch_.at(heard.to()), bitmap_));

@@ -153,9 +153,11 @@ Tick Stepper::take_intake(std::size_t index, const Track& heard, const Track& ow
   for (const Track* track : {&heard, &own}) {
     if (intake.to() >= stop - feed.reach) break;
     if (track->end_from(intake.to()) == intake.to()) continue;
-    track->read(intake.to(), stop - feed.reach, [&](Track::Values values) {
-      feed.kind == Feed::Kind::kLink ? intake.push_within(unpacked(values, unpacked_), feed.senders)
-                                     : intake.push(values);
+    // All that the block needs is taken, so that a long link's track is visited once for each frame.
+    track->read(intake.to(), open_.to() - feed.reach, [&](Track::Values values) {
+      feed.kind == Feed::Kind::kLink && !values.empty()
+          ? intake.push_within(unpacked(values, unpacked_), feed.senders)
+          : intake.push(values);
       return true;
     });
   }

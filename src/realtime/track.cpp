@@ -9,9 +9,8 @@ Track::Store::Store(Tick from, std::size_t ticks, std::size_t room)
       capacity(room),
       values(std::make_unique_for_overwrite<std::uint32_t[]>(room + 1)) {}
 
-bool Track::Store::has_room(std::size_t count) const {
-  const std::size_t ticks = to - first;
-  return ticks + 1 < ends.size() && ends[ticks] + count <= capacity;
+bool Track::Store::has_room(Tick tick, std::size_t count) const {
+  return tick - first + 1 < std::ssize(ends) && ends[to - first] + count <= capacity;
 }
 
 void Track::Store::push(Values more) {
@@ -23,30 +22,46 @@ void Track::Store::push(Values more) {
 
 void Track::close() {
   from_ = INT64_MAX;
-  to_ = -1;
+  end_at(-1, 0);
   store_.publish(nullptr);
 }
 
 void Track::reset(Tick from) {
   close();
-  to_ = from;
+  end_at(from, 0);
   from_ = from;
 }
 
-void Track::push(Values values) {
+void Track::end_at(Tick end, Tick quiet_ticks) {
+  quiet_.store((end << kQuietBits) + quiet_ticks, std::memory_order_release);
+  to_ = end;
+}
+
+void Track::push(Values values) { values.empty() ? pad_to(to() + 1) : store(values); }
+
+void Track::pad_to(Tick end) {
+  while (end - quiet().first >= 1 << kQuietBits) store({});
+  end_at(end, end - quiet().first);
+}
+
+// After the quiet ticks.
+void Track::store(Values values) {
   store_.reclaim();
   const Store* const full = store_.latest();
-  if (full == nullptr || !full->has_room(values.size())) {
+  if (full == nullptr || !full->has_room(to(), values.size())) {
     constexpr std::size_t kLeast = 128;
+    const Tick stored_to = quiet().first;
     const std::size_t kept =
-        full == nullptr ? 0 : full->ends[to() - full->first] - full->ends[from() - full->first];
+        from() < stored_to ? full->ends[stored_to - full->first] - full->ends[from() - full->first] : 0;
     auto larger =
         std::make_unique<Store>(from(), 2 * (to() - from()) + kLeast, 2 * (kept + values.size()) + kLeast);
-    for (Tick tick = from(); tick < to(); ++tick) larger->push(full->at(tick));
+    for (Tick tick = from(); tick < stored_to; ++tick) larger->push(full->at(tick));
     store_.publish(std::move(larger));
   }
-  store_.latest()->push(values);
-  ++to_;
+  Store& latest = *store_.latest();
+  while (latest.to < to()) latest.push({});
+  latest.push(values);
+  end_at(to() + 1, 0);
 }
 
 void Track::extend(const Raster& raster) {

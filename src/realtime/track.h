@@ -19,15 +19,23 @@ class alignas(64) Track {
   Tick end_from(Tick tick) const { return from() <= tick ? std::max(to(), tick) : tick; }
   // Calls visit(values) for each tick from `tick` on that it has, up to `stop` and while that returns true.
   void read(Tick tick, Tick stop, const auto& visit) const {
-    const auto store = store_.read();
-    if (!store || tick < store->first) return;
-    for (stop = std::min<Tick>(stop, store->to); tick < stop && visit(store->at(tick));) ++tick;
+    const auto [quiet_from, quiet_to] = quiet();
+    if (tick < quiet_from) {
+      const auto store = store_.read();
+      if (!store || tick < store->first) return;
+      for (const Tick end = std::min<Tick>(stop, store->to); tick < end; ++tick) {
+        if (!visit(store->at(tick))) return;
+      }
+    }
+    while (tick >= quiet_from && tick < std::min(stop, quiet_to) && visit(Values())) ++tick;
   }
 
   // The rest is for the writer. A new or closed track has no place in time until it is reset.
   void reset(Tick from);
   void close();
   void push(Values values);
+  // Adds empty ticks up to `end`.
+  void pad_to(Tick end);
   // Adds the ticks of `raster` from to() on.
   void extend(const Raster& raster);
   // Past to(), it becomes empty and begins there.
@@ -38,7 +46,7 @@ class alignas(64) Track {
   struct Store {
     Store(Tick from, std::size_t ticks, std::size_t room);
     Values at(Tick tick) const { return {&values[ends[tick - first]], &values[ends[tick - first + 1]]}; }
-    bool has_room(std::size_t count) const;
+    bool has_room(Tick tick, std::size_t count) const;
     void push(Values more);
 
     const Tick first;
@@ -48,6 +56,16 @@ class alignas(64) Track {
     const std::unique_ptr<std::uint32_t[]> values;  // not a vector, which would touch all its pages
   };
 
+  // The newest ticks, if they are empty, are in no store. So a null message touches one line of memory.
+  static constexpr int kQuietBits = 12;
+  std::pair<Tick, Tick> quiet() const {
+    const Tick both = quiet_;
+    return {(both >> kQuietBits) - (both & ((1 << kQuietBits) - 1)), both >> kQuietBits};
+  }
+  void end_at(Tick end, Tick quiet_ticks);
+  void store(Values values);
+
+  std::atomic<Tick> quiet_ = 0;  // their end and their number, which must be read together
   std::atomic<Tick> from_ = INT64_MAX;
   std::atomic<Tick> to_ = -1;
   Published<Store> store_;

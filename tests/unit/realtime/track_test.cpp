@@ -70,5 +70,22 @@ TEST(Track, ReadersOnOtherThreadsFindATickRightOrNotAtAll) {
   EXPECT_GE(ticks_read, 1000);
 }
 
+TEST(Track, LongSilencesBetweenSpikesAreReadLikeAnyOtherTicks) {
+  const auto size_at = [](Tick tick) -> std::size_t { return tick % 9000 == 5 || tick % 9000 == 11 ? 2 : 0; };
+  for (const Tick kept : {3, 700, 10'000}) {
+    Track track;
+    track.reset(-4);
+    while (track.to() < 20'000) {
+      track.push(std::vector<std::uint32_t>(size_at(track.to())));
+      track.drop_before(track.to() - kept);
+      if (track.to() % 1000 > 15) continue;
+      Tick tick = track.from();
+      track.read(tick, kLastTick,
+                 [&](Track::Values values) { return values.size() == size_at(tick) && ++tick < kLastTick; });
+      ASSERT_EQ(tick, track.to()) << kept;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace myelin
