@@ -97,8 +97,9 @@ class Player {
         const std::uint32_t source = timing_.vertex_of(link.source, copy);
         const NodeId from = timing_.node_of(source);
         const NodeId to = timing_.node_of(vertex);
-        const Tick batch = from == to ? 1 : batch_ticks(link.reach);
-        const Tick sent = (tick - link.reach) / batch * batch + batch - 1;
+        const Cadence cadence = from == to ? Cadence() : problem_.cadence(link);
+        const Tick sent =
+            cadence.due_at(round_down(tick - link.reach, cadence.timetabled ? 1 : cadence.batch)) - 1;
         first = std::min(first, done_[sent][source] + transit(from, to, sent));
       }
       latest = std::max(latest, first);
@@ -120,7 +121,7 @@ class Player {
     const double crowding =
         1 + 4 * std::clamp(std::max(arrangement_.load(from), arrangement_.load(to)) - 0.75, 0.0, 0.25);
     return crowding * median * luck[(from * 40503 + to * 9973 + sent) % luck.size()] + kWakeMs +
-           (arrangement_.traffic(from) + arrangement_.traffic(to)) / 2 * kQueueMs;
+           (queue_ms(arrangement_.traffic(from)) + queue_ms(arrangement_.traffic(to))) / 2;
   }
 
   const Problem& problem_;

@@ -94,8 +94,8 @@ double Arrangement::sent_per_tick(NodeId node) const {
   return static_cast<double>(total) * problem_.copies / kPeriod;
 }
 
-Tick Arrangement::batch(NodeId from, NodeId to) const {
-  return node_pairs_[node_pair_of_[from * work_.size() + to]].batch();
+bool Arrangement::sends(NodeId from, NodeId to) const {
+  return node_pairs_[node_pair_of_[from * work_.size() + to]].batches != 0;
 }
 
 unsigned Arrangement::heard_copy(const Link& link, unsigned copy) const {
@@ -131,7 +131,8 @@ void Arrangement::count_work(ModuleId module, int sign) {
 
 void Arrangement::count_link(LinkId id, int sign) {
   const Link& link = problem_.wiring.links[id];
-  const Tick batch = problem_.batch_of(link);
+  const Cadence cadence = problem_.cadence(link);
+  const Tick batch = cadence.timetabled ? 0 : cadence.batch;
   const double price = sign * prices_.by_link[id] * (problem_.copies == 1 ? 1 : 0.5);
   for (unsigned copy = 0; copy < problem_.copies; ++copy) {
     const NodeId from = homes_[link.source][heard_copy(link, copy)];
@@ -148,8 +149,9 @@ void Arrangement::count_link(LinkId id, int sign) {
     NodePair& node_pair = open_pair(from, to);
     node_pair.links[batch] += sign;
     if (node_pair.links[batch] == (sign > 0 ? 1 : 0)) node_pair.batches ^= std::uint64_t{1} << batch;
-    if (node_pair.batches != 0 && batch > node_pair.batch()) continue;
-    const std::int32_t before = std::exchange(node_pair.rate, node_pair.fresh_rate());
+    if (batch > 1 + std::countr_zero(node_pair.batches >> 1U)) continue;
+    const std::int32_t before =
+        std::exchange(node_pair.rate, node_pair.fresh_rate(problem_.options.departures));
     if (node_pair.rate == before) continue;
     if (before == 0 || node_pair.rate == 0) cost_ += sign * kPeerPrice;
     add_traffic(from, node_pair.rate - before);
@@ -159,10 +161,14 @@ void Arrangement::count_link(LinkId id, int sign) {
 
 // Modules are not in step, and the first whose batch is full takes the others' frames along. So k senders
 // shorten the time between messages by 1 - 1/k of a tick. There are about as many senders as targets.
-std::int32_t Arrangement::NodePair::fresh_rate() const {
-  if (batches == 0) return 0;
-  const double senders = std::min(std::sqrt(links[batch()]), kMostSenders);
-  return static_cast<std::int32_t>(kPeriod / (static_cast<double>(batch() - 1) + 1 / senders));
+// Those with a timetable wait for each other.
+std::int32_t Arrangement::NodePair::fresh_rate(Tick departures) const {
+  const auto timetabled =
+      static_cast<std::int32_t>(links[0] > 0 ? kPeriod / kTimetableTicks * departures : 0);
+  if (batches <= 1) return timetabled;
+  const int batch = 1 + std::countr_zero(batches >> 1U);
+  const double senders = std::min(std::sqrt(links[batch]), kMostSenders);
+  return std::max(timetabled, static_cast<std::int32_t>(kPeriod / (batch - 1 + 1 / senders)));
 }
 
 Arrangement::NodePair& Arrangement::open_pair(NodeId from, NodeId to) {

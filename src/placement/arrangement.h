@@ -41,8 +41,7 @@ class Arrangement {
   double extra_ms(NodeId from, NodeId to) const { return extra_ms_[from] + extra_ms_[to]; }
   // To both copies of its targets.
   double sent_per_tick(NodeId node) const;
-  // The ticks between two messages, or 0 if there are none.
-  Tick batch(NodeId from, NodeId to) const;
+  bool sends(NodeId from, NodeId to) const;
   // The copy of a link's source that times a copy of its target: one on its node, or else its own side's. The
   // other is heard too, but a failure may leave only this one.
   unsigned heard_copy(const Link& link, unsigned copy) const;
@@ -53,10 +52,9 @@ class Arrangement {
 
   // The links that share the messages from one node to another.
   struct NodePair {
-    std::array<std::int32_t, kLongestBatch + 1> links{};  // by batch
+    std::array<std::int32_t, kLongestBatch + 1> links{};  // by batch, and first those with a timetable
     std::uint64_t batches = 0;                            // a bit for each that has links
-    Tick batch() const { return batches == 0 ? 0 : std::countr_zero(batches); }
-    std::int32_t fresh_rate() const;
+    std::int32_t fresh_rate(Tick departures) const;
     std::int32_t rate = 0;
   };
 

@@ -148,7 +148,7 @@ std::vector<NodeLoad> node_loads(const Arrangement& arrangement, const Plan& pla
     loads[node].cores = arrangement.work(node);
     loads[node].sent_per_tick = arrangement.sent_per_tick(node);
     for (NodeId peer = 0; peer < nodes.size(); ++peer)
-      loads[node].peers += arrangement.batch(node, peer) != 0 ? 1 : 0;
+      loads[node].peers += arrangement.sends(node, peer) ? 1 : 0;
   }
   for (ModuleId module = 0; module < model.part_count(); ++module) {
     for (const NodeId node : std::span(plan.homes[module]).first(copies))
@@ -165,7 +165,14 @@ Feasibility assess(const Model& model, const Wiring& wiring, const Costs& costs,
                    double round_trip_ms, double shared_cores) {
   const std::vector<double> work = costs.work();
   const Arrangement arrangement =
-      arrangement_of({model, wiring, nodes, work, costs, copies, {.one_way_ms = round_trip_ms / 2}}, plan);
+      arrangement_of({model,
+                      wiring,
+                      nodes,
+                      work,
+                      costs,
+                      copies,
+                      {.one_way_ms = round_trip_ms / 2, .departures = plan.departures}},
+                     plan);
   Feasibility result = judge(arrangement, shared_cores);
   result.nodes = node_loads(arrangement, plan);
   const double upkeep_of_each = upkeep(arrangement) / copies / static_cast<double>(costs.modules.size());

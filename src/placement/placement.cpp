@@ -36,9 +36,10 @@ constexpr double kBadHopMs = 0.25;
 // A rare peak that the nodes could not ride anyway counts as this load. It then keeps them all in use, but
 // does not decide how the rest of the time goes.
 constexpr double kRarePeakLoad = 0.6;
-constexpr double kMemberWaitMs = 2;  // for a sample, on a machine whose threads are all busy
-constexpr double kAsQuick = 1.05;    // a run that is behind sends more messages than are counted
-constexpr double kAsLate = 1.25;     // but one that is so only in its peaks needs its nodes for them
+constexpr double kMemberWaitMs = 2;          // for a sample, on a machine whose threads are all busy
+constexpr double kAsQuick = 1.05;            // a run that is behind sends more messages than are counted
+constexpr double kAsLate = 1.25;             // but one that is so only in its peaks needs its nodes for them
+constexpr double kWorthMoreMessages = 0.01;  // a gain in the pace
 constexpr std::size_t kFewestPairsForSpare = 5;
 constexpr std::size_t kMostFullerDrafts = 5;
 constexpr std::size_t kQuicklyPlaced = 16;  // modules
@@ -62,6 +63,20 @@ Pair read_pins(const ModuleSpec& module, const std::vector<NodeSpec>& nodes) {
 // Of those that are known.
 double least_memory(const NodeSpec& one, const NodeSpec& other) {
   return one.memory > 0 && other.memory > 0 ? std::min(one.memory, other.memory) : one.memory + other.memory;
+}
+
+// With the timetable that suits those homes: the more departures, the shorter the wait for one, and the
+// longer that behind other messages.
+Problem with_best_timetable(Problem problem, const std::vector<Pair>& homes) {
+  std::array<double, kTimetableTicks> paces{};
+  for (problem.options.departures = 0; double& pace : paces) {
+    ++problem.options.departures;
+    pace = pace_of(problem, homes);
+  }
+  const double enough = std::ranges::min(paces) + kWorthMoreMessages;
+  problem.options.departures = 1;
+  while (paces[problem.options.departures - 1] > enough) ++problem.options.departures;
+  return problem;
 }
 
 class Planner {
@@ -293,8 +308,9 @@ class Planner {
     if (!mirror.empty()) {
       for (Pair& pair : homes) pair[1] = mirror[pair[0]];
     }
-    const Arrangement whole(problem_, homes, nodes_in(pairs));
-    return {homes, paced_ms(problem_.costs, pace_by_phase(problem_, homes)), mean_messages(whole),
+    const Problem timed = with_best_timetable(problem_, homes);
+    const Arrangement whole(timed, homes, nodes_in(pairs));
+    return {homes, paced_ms(problem_.costs, pace_by_phase(timed, homes)), mean_messages(whole),
             std::ranges::all_of(nodes_in(pairs), [&](NodeId node) { return whole.overfill(node) == 0; })};
   }
 
@@ -410,6 +426,7 @@ Plan plan_placement(const Model& model, const Wiring& wiring, const Costs& costs
   const std::vector<Pair> homes =
       copies == 1 ? planner.spread_second_holders(planner.homes()) : planner.homes();
   for (const Pair& pair : homes) plan.homes.push_back({pair[0], pair[1]});
+  plan.departures = with_best_timetable(problem, homes).options.departures;
   plan.members = choose_members(nodes, Arrangement(problem, homes, nodes_in(homes)));
   return plan;
 }

@@ -17,6 +17,11 @@ inline constexpr double kWakeMs = 0.1;  // from a frame's arrival to the step th
 inline constexpr double kStepInHop = 0.3;
 // What a hop waits for each message a tick at its ends. Fitted to a cluster.
 inline constexpr double kQueueMs = 0.045;
+// Past this many, in and out, a machine's network queues, and each costs twice that.
+inline constexpr double kCalmMessages = 10;
+constexpr double queue_ms(double messages) {
+  return kQueueMs * std::max(messages, 2 * messages - kCalmMessages);
+}
 
 // Whatever it refers to must outlive it.
 struct Problem {
@@ -28,9 +33,9 @@ struct Problem {
   unsigned copies = 2;
   PlanOptions options;
 
-  Tick batch_of(const Link& link) const {
-    return batch_ticks(link, options.one_way_ms,
-                       std::max(costs.modules[link.source].cores, costs.modules[link.target].cores));
+  Cadence cadence(const Link& link) const {
+    return cadence_of(link, options.one_way_ms, options.departures,
+                      std::max(costs.modules[link.source].cores, costs.modules[link.target].cores));
   }
 };
 

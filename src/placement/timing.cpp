@@ -10,6 +10,11 @@ double crowding_ms(double load) {
   return kMsPerLoad * std::max(0.0, load - kCalmLoad);
 }
 
+// The first tick of a departure always waits for the last, though not for all of it, as senders go ahead.
+double steps_waited(Cadence cadence) {
+  return static_cast<double>(cadence.batch - 1) * (cadence.timetabled ? 0.8 : 0.5);
+}
+
 }  // namespace
 
 Timing::Timing(const Arrangement& arrangement, double one_way_ms)
@@ -48,6 +53,8 @@ double Timing::step_ms(std::uint32_t vertex) const {
       {alone_ms(vertex) + beside_ms(vertex), arrangement_.load(node), arrangement_.bulk_ms(node)});
 }
 
+double Timing::mean_wait(const Link& link) const { return steps_waited(problem().cadence(link)); }
+
 Edge Timing::hop(const Link& link, unsigned copy) const {
   const std::uint32_t from = vertex_of(link.source, arrangement_.heard_copy(link, copy));
   const std::uint32_t to = vertex_of(link.target, copy);
@@ -55,11 +62,14 @@ Edge Timing::hop(const Link& link, unsigned copy) const {
   const NodeId receiver = node_of(to);
   const auto reach = static_cast<double>(link.reach);
   const double own_ms = alone_ms(from) + kStepInHop * beside_ms(from);
-  const double computing_ms = std::max(kStepInHop * step_ms(from), own_ms);
+  const double step = step_ms(from);
+  const double computing_ms = std::max(kStepInHop * step, own_ms);
   if (sender == receiver) return {from, to, computing_ms, reach};
-  Edge edge{from, to, computing_ms + mean_wait(link) * step_ms(from), reach - mean_wait(link)};
+  const Cadence cadence = problem().cadence(link);
+  const double wait = steps_waited(cadence);
+  Edge edge{from, to, computing_ms + wait * step, cadence.timetabled ? reach : reach - wait};
   edge.cost += std::max(kWakeMs, transit_ms() + arrangement_.extra_ms(sender, receiver)) +
-               (arrangement_.traffic(sender) + arrangement_.traffic(receiver)) / 2 * kQueueMs +
+               (queue_ms(arrangement_.traffic(sender)) + queue_ms(arrangement_.traffic(receiver))) / 2 +
                arrangement_.bulk_ms(sender) / 2 + crowding_ms(arrangement_.load(sender)) +
                crowding_ms(arrangement_.load(receiver));
   return edge;

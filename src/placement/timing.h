@@ -29,11 +29,11 @@ class Timing {
   // From a message being due to the step that it frees, between usual nodes that have no other messages.
   double transit_ms() const { return one_way_ms_ + kWakeMs; }
 
-  // The ticks that a link's spikes wait for their batch to fill, if they cross the network.
-  double mean_wait(const Link& link) const { return static_cast<double>(problem().batch_of(link) - 1) / 2; }
+  // The steps for which a link's spikes wait until their frame is due, if they cross the network.
+  double mean_wait(const Link& link) const;
   // The steps of its source that such a hop has to wait for.
   double steps_in_hop(const Link& link) const { return kStepInHop + mean_wait(link); }
-  // Its allowance is the link's reach, less the mean wait for a batch to fill.
+  // Its allowance is the link's reach, less that wait unless it has a timetable.
   Edge hop(const Link& link, unsigned copy) const;
   // By link, then copy.
   std::vector<Edge> hops() const;

@@ -14,15 +14,34 @@ inline constexpr Tick kLongestBatch = 16;
 // for good.
 constexpr Tick batch_ticks(Tick reach) { return std::clamp<Tick>(2 * reach / 3, 1, kLongestBatch); }
 
-// Or fewer, if it forms a loop with the link back that could not afford the wait on a network so slow.
-// `cores` is the work of its heavier end, whose tick may leave a short link no time to wait.
-inline Tick batch_ticks(const Link& link, double one_way_ms, double cores = 0) {
+// A batch of 2 would gain a link of this reach only two ticks a hop. So it is sent by a timetable, with one
+// to three departures in every three ticks, and gains all three.
+inline constexpr Tick kTimetableTicks = 3;
+
+// When a feed's frames are due.
+struct Cadence {
+  Tick batch = 1;  // the most ticks that are unsent by then
+  bool timetabled = false;
+
+  // The end of the frame that begins at `first`.
+  constexpr Tick due_at(Tick first) const {
+    if (!timetabled) return first + batch;
+    return std::max(first + 1, round_down(first, kTimetableTicks) + batch);
+  }
+};
+
+// `one_way_ms` and `departures` are as in Plan. `cores` is the work of the link's heavier end, whose tick may
+// leave a short link no time to wait.
+inline Cadence cadence_of(const Link& link, double one_way_ms, Tick departures, double cores = 0) {
   constexpr double kHeavyCores = 2;
-  if (cores >= kHeavyCores && link.reach <= 3) return 1;
+  if (cores >= kHeavyCores && link.reach <= kTimetableTicks) return {};
+  if (link.reach == kTimetableTicks) return {kTimetableTicks + 1 - departures, true};
+  const Tick most = batch_ticks(link.reach);
+  if (link.reach_back == 0) return {most};
+  // The loop with the link back may not afford the wait on a network so slow.
   constexpr double kStepMs = 0.5;  // with its waking
   const double spare_ms = static_cast<double>(link.reach + link.reach_back) / 2 - one_way_ms - kStepMs;
-  const Tick most = batch_ticks(link.reach);
-  return link.reach_back == 0 ? most : 1 + static_cast<Tick>(std::clamp<double>(spare_ms, 0, most - 1));
+  return {1 + static_cast<Tick>(std::clamp<double>(spare_ms, 0, most - 1))};
 }
 
 }  // namespace myelin

@@ -1,7 +1,5 @@
 #include "protocol/feeds.h"
 
-#include "protocol/batch.h"
-
 namespace myelin {
 
 Bytes Feed::encode(const Raster& raster) const {
@@ -23,17 +21,16 @@ Feed feed_of(const Sensor& sensor) {
   return {.kind = Feed::Kind::kSensor, .reach = sensor.delay, .width = sensor.holds() ? sensor.channels : 0};
 }
 
-Feeds::Feeds(const Model& model, const Wiring& wiring, double one_way_ms, std::span<const double> work)
-    : into_(wiring.modules.size()) {
+Feeds::Feeds(const Model& model, const Wiring& wiring, const Plan& plan) : into_(wiring.modules.size()) {
   for (const Link& link : wiring.links) {
-    const double cores = work.empty() ? 0 : std::max(work[link.source], work[link.target]);
+    const double cores = plan.work.empty() ? 0 : std::max(plan.work[link.source], plan.work[link.target]);
     into_[link.target].push_back(feeds_.size());
     feeds_.push_back({.kind = Feed::Kind::kLink,
                       .index = static_cast<LinkId>(feeds_.size()),
                       .source = link.source,
                       .target = link.target,
                       .reach = link.reach,
-                      .batch = batch_ticks(link, one_way_ms, cores),
+                      .cadence = cadence_of(link, plan.one_way_ms, plan.departures, cores),
                       .width = spike_width(model.module_of(link.source)),
                       .senders = spike_ranges(link.senders, link.source_steps)});
   }

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "model/wiring.h"
+#include "protocol/batch.h"
+#include "protocol/plan.h"
 #include "protocol/raster.h"
 
 namespace myelin {
@@ -22,11 +24,11 @@ struct Frame {
 struct Feed {
   enum class Kind : std::uint8_t { kLink, kSensor, kActuator };
   Kind kind = Kind::kLink;
-  std::uint32_t index = 0;           // among its kind
-  ModuleId source = 0;               // not of a sensor
-  ModuleId target = 0;               // not of an actuator
-  Tick reach = 0;                    // the target needs the feed's tick k to compute tick k + reach
-  Tick batch = 1;                    // a frame is due once this many ticks are unsent
+  std::uint32_t index = 0;  // among its kind
+  ModuleId source = 0;      // not of a sensor
+  ModuleId target = 0;      // not of an actuator
+  Tick reach = 0;           // the target needs the feed's tick k to compute tick k + reach
+  Cadence cadence;
   std::uint32_t width = 0;           // the source's spike_width(), the channels, or 0: any number of values
   std::vector<NeuronRange> senders;  // of a link: the spikes that cross it
 
@@ -40,8 +42,8 @@ Feed feed_of(const Sensor& sensor);
 
 class Feeds {
  public:
-  // `one_way_ms` and `work` are as in Plan.
-  Feeds(const Model& model, const Wiring& wiring, double one_way_ms = 0, std::span<const double> work = {});
+  // The plan decides only the cadences.
+  Feeds(const Model& model, const Wiring& wiring, const Plan& plan = {});
 
   std::size_t size() const { return feeds_.size(); }
   const Feed& operator[](FeedId feed) const { return feeds_[feed]; }

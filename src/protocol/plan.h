@@ -49,12 +49,14 @@ struct NodeSpec {
 using Homes = std::vector<NodeId>;
 
 struct Plan {
-  std::vector<Homes> homes;     // by module
-  std::vector<double> work;     // by module: the cores that one copy takes in real time, on average
-  std::vector<NodeId> members;  // of the input log: three, on different machines
-  std::vector<double> bytes;    // by module: of a computing copy. Empty in a run of store format 1
-  double one_way_ms = 0;        // between two usual nodes, which decides the links' batches
-  MYELIN_FIELDS(homes, work, members, bytes, one_way_ms)
+  std::vector<Homes> homes;      // by module
+  std::vector<double> work;      // by module: the cores that one copy takes in real time, on average
+  std::vector<NodeId> members;   // of the input log: three, on different machines
+  std::vector<double> bytes;     // by module: of a computing copy. Empty in a run of store format 1
+  double one_way_ms = 0;         // between two usual nodes, which decides the links' batches
+  std::uint32_t departures = 3;  // in every three ticks, of the links that are sent by a timetable
+  static constexpr std::size_t kFixedFields = 5;
+  MYELIN_FIELDS(homes, work, members, bytes, one_way_ms, departures)
 };
 
 }  // namespace myelin

@@ -11,8 +11,7 @@ namespace myelin {
 
 // A setup with what follows from it. It never changes, so jobs on other threads share it.
 struct Blueprint : Setup {
-  explicit Blueprint(Setup setup)
-      : Setup(std::move(setup)), wiring(model), feeds(model, wiring, plan.one_way_ms, plan.work) {}
+  explicit Blueprint(Setup setup) : Setup(std::move(setup)), wiring(model), feeds(model, wiring, plan) {}
   Wiring wiring;
   Feeds feeds;
   FailureDomains domains{nodes};

@@ -10,6 +10,7 @@
 #include "model/load.h"
 #include "platform/host.h"
 #include "platform/record_file.h"
+#include "protocol/batch.h"
 #include "protocol/checks.h"
 
 namespace myelin {
@@ -40,6 +41,7 @@ void check_fit(const Setup& setup) {
                      setup.plan.work.size() == modules);
   MYELIN_WELL_FORMED(setup.plan.bytes.empty() || setup.plan.bytes.size() == modules);
   MYELIN_WELL_FORMED(std::isfinite(setup.plan.one_way_ms));
+  MYELIN_WELL_FORMED(setup.plan.departures >= 1 && setup.plan.departures <= kTimetableTicks);
   for (const NodeSpec& node : setup.nodes) {
     // A name is also a folder of a local run.
     MYELIN_WELL_FORMED(limits::is_valid_name(node.name) && node.threads >= 1 && node.threads <= kMaxThreads);

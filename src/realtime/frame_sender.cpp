@@ -13,6 +13,13 @@ Tick first_to_send(Peer peer, const Track& source, Tick next) {
   return is_client(peer) ? std::max(next, source.from()) : next;
 }
 
+// A tick or two of a long link are not worth a frame.
+bool rides_along(Tick unsent, Cadence cadence) { return 4 * unsent >= cadence.batch; }
+
+bool cannot_wait_for_next_round(Tick unsent, Cadence cadence) {
+  return unsent + kTimetableTicks > cadence.batch;
+}
+
 }  // namespace
 
 Tick FrameSender::unsent(Peer peer, const Audience::Subscription& subscription) const {
@@ -20,36 +27,95 @@ Tick FrameSender::unsent(Peer peer, const Audience::Subscription& subscription) 
   return subscription.source.end_from(first) - first;
 }
 
-bool FrameSender::has_batch(Peer peer, const Audience::Subscription& subscription) const {
-  return unsent(peer, subscription) >= context_.run->feeds[subscription.feed].batch;
+bool FrameSender::is_due(Peer peer, const Audience::Subscription& subscription) const {
+  const Tick first = first_to_send(peer, subscription.source, subscription.next);
+  const Tick end = subscription.source.end_from(first);
+  return end > first && end >= context_.run->feeds[subscription.feed].cadence.due_at(first);
 }
 
-bool FrameSender::is_due(const Audience::Subscriber& subscriber) const {
-  return std::ranges::any_of(subscriber.subscriptions, [&](const auto& subscription) {
-    return has_batch(subscriber.peer, *subscription);
-  });
+FrameSender::Readiness FrameSender::readiness(const Sharing& sharing,
+                                              const Audience::Subscriber& subscriber) const {
+  const Feeds& feeds = context_.run->feeds;
+  const bool in_round = sharing.round_end != 0;
+  Tick departure = kMaxTick;
+  for (const auto& subscription : subscriber.subscriptions) {
+    const Feed& feed = feeds[subscription->feed];
+    if ((in_round && feed.kind == Feed::Kind::kLink) || !is_due(subscriber.peer, *subscription)) continue;
+    if (!feed.cadence.timetabled) return Readiness::kReady;
+    departure = std::min(departure, feed.cadence.due_at(subscription->next));
+  }
+  if (departure == kMaxTick) return Readiness::kNotDue;
+  // A module that has missed an earlier departure is not waited for.
+  const auto is_awaited = [&](const auto& subscription) {
+    const Feed& feed = feeds[subscription->feed];
+    const Tick next = subscription->next;
+    if (!feed.cadence.timetabled || feed.cadence.due_at(next) != departure) return false;
+    const Track& source = subscription->source;
+    return source.from() <= next && next <= source.to() && source.to() < departure &&
+           departure <= sharing.bound_for[feed.source];
+  };
+  return std::ranges::any_of(subscriber.subscriptions, is_awaited) ? Readiness::kIncomplete
+                                                                   : Readiness::kReady;
+}
+
+void FrameSender::send_now(const Audience::Subscriber& subscriber) {
+  const auto due = [&](const auto& subscription) { return is_due(subscriber.peer, *subscription); };
+  if (std::ranges::any_of(subscriber.subscriptions, due)) send(subscriber, rides_along);
+}
+
+void FrameSender::send_or_hold(const Sharing& sharing, const Audience::Subscriber& subscriber, Nanos now) {
+  // It is cleared first, so that a hold which another thread begins meanwhile stays.
+  const Nanos since = std::min(subscriber.held_since.exchange(kNever), now);
+  const Readiness state = readiness(sharing, subscriber);
+  if (state == Readiness::kNotDue) return;
+  if (state == Readiness::kReady || now >= since + Sharing::kPatience) return send(subscriber, rides_along);
+  subscriber.held_since = since;
+}
+
+bool FrameSender::ends_round(const Audience& audience, Tick end) const {
+  const auto is_done = [&](ModuleId module) {
+    return context_.projected[module].to() >= end || audience.sharing->bound_for[module] < end;
+  };
+  return std::ranges::all_of(std::views::keys(audience.of_module) | std::views::reverse, is_done) &&
+         audience.sharing->round_end.compare_exchange_strong(end, 0);
 }
 
 void FrameSender::review(const std::shared_ptr<const Audience>& audience, ModuleId module, Nanos began) {
   const auto found = audience->of_module.find(module);
   if (found == audience->of_module.end()) return;
+  const auto notice = [&] {
+    if (due_since_ != kNever) return;
+    due_since_ = began;
+    noticed_at_ = context_.host->now();
+    if (!sharing_) sharing_ = audience->sharing;
+  };
+  const Tick round_end = audience->sharing->round_end;
+  if (round_end != 0 && ends_round(*audience, round_end)) {
+    notice();
+    after_round_ = audience;
+  }
   for (const auto& [subscriber, subscription] : found->second) {
-    if (!has_batch(subscriber->peer, *subscription)) continue;
-    if (due_.empty()) {
-      due_since_ = began;
-      noticed_at_ = context_.host->now();
-    }
+    if ((round_end != 0 && !is_client(subscriber->peer)) || !is_due(subscriber->peer, *subscription))
+      continue;
+    notice();
     const auto is_listed = [listed = subscriber](const auto& due) { return due.get() == listed; };
     if (std::ranges::none_of(due_, is_listed)) due_.emplace_back(audience, subscriber);
   }
 }
 
 void FrameSender::send_due() {
-  context_.figures.holding.add(context_.host->now() - noticed_at_);
-  for (const auto& subscriber : due_) {
-    // Another thread's message may have taken them along.
-    if (is_due(*subscriber)) send(*subscriber);
+  const Nanos now = context_.host->now();
+  context_.figures.holding.add(now - noticed_at_);
+  if (const auto audience = std::exchange(after_round_, nullptr)) {
+    for (const Audience::Subscriber& subscriber : audience->subscribers)
+      send(subscriber, cannot_wait_for_next_round);
   }
+  bool holds = false;
+  for (const auto& subscriber : due_) {
+    send_or_hold(*sharing_, *subscriber, now);
+    holds |= subscriber->held_since != kNever;
+  }
+  if (holds && sharing_->next_poll > now + 2 * Sharing::kPatience) context_.host->post([] {});
   due_.clear();
   due_since_ = kNever;
 }
@@ -62,8 +128,9 @@ bool FrameSender::cut(Peer peer, Audience::Subscription& subscription) {
     if (first > kMaxTick) return false;
     ticks_.reset(first);
     subscription.source.read(first, first + kMaxFrameTicks, [&](Track::Values values) {
-      feed.kind == Feed::Kind::kLink ? ticks_.push_within(unpacked(values, neurons_), feed.senders)
-                                     : ticks_.push(values);
+      feed.kind == Feed::Kind::kLink && !values.empty()
+          ? ticks_.push_within(unpacked(values, neurons_), feed.senders)
+          : ticks_.push(values);
       return ticks_.count() < kFullMessage;
     });
     if (ticks_.to() == first) return false;
@@ -71,7 +138,7 @@ bool FrameSender::cut(Peer peer, Audience::Subscription& subscription) {
   }
 }
 
-void FrameSender::send(const Audience::Subscriber& subscriber) {
+void FrameSender::send(const Audience::Subscriber& subscriber, bool (*wanted)(Tick, Cadence)) {
   msg::Frames message;
   std::size_t size = 0;
   std::uint64_t null_frames = 0;
@@ -79,7 +146,7 @@ void FrameSender::send(const Audience::Subscriber& subscriber) {
   for (const std::shared_ptr<Audience::Subscription>& subscription : subscriber.subscriptions) {
     const Feed& feed = context_.run->feeds[subscription->feed];
     // A tick or two of a long link are not worth a frame.
-    if (4 * unsent(subscriber.peer, *subscription) < feed.batch || !cut(subscriber.peer, *subscription))
+    if (!wanted(unsent(subscriber.peer, *subscription), feed.cadence) || !cut(subscriber.peer, *subscription))
       continue;
     const Frame& frame =
         message.frames.emplace_back(subscription->feed, ticks_.from(), ticks_.to(), feed.encode(ticks_));

@@ -1,10 +1,27 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "realtime/tick_context.h"
 
 namespace myelin {
+
+// When a frame that is due may wait for others that will share its message. The receiving thread sets this,
+// and sends what has waited too long.
+struct Sharing {
+  explicit Sharing(std::size_t modules) : bound_for(modules) {}
+
+  // A message is held until the first poll that comes this long after, and for twice as long at most.
+  static constexpr Nanos kPatience = kTickLength;
+
+  // By module: the tick that it will soon reach if its inputs come, or 0 if it is not to be waited for.
+  std::vector<std::atomic<Tick>> bound_for;
+  // In a *round*, all modules have the inputs for their few ticks up to this one, and links are sent only
+  // once they are all there. Otherwise it is 0.
+  std::atomic<Tick> round_end = 0;
+  std::atomic<Nanos> next_poll = kNever;
+};
 
 // Who wants which feeds. There is a cursor for each subscription and no data, so a dead or slow peer costs no
 // memory.
@@ -17,14 +34,17 @@ struct Audience {
   struct Subscriber {
     Peer peer;
     std::vector<std::shared_ptr<Subscription>> subscriptions;
+    mutable std::atomic<Nanos> held_since = kNever;
   };
 
-  std::vector<Subscriber> subscribers;  // but for those whose connection is behind
+  std::shared_ptr<Sharing> sharing;
+  std::deque<Subscriber> subscribers;  // but for those whose connection is behind
   std::map<ModuleId, std::vector<std::pair<const Subscriber*, const Subscription*>>> of_module;
 };
 
-// One thread's sending. Messages cost far more than bytes, so a peer gets one only when a feed has a whole
-// batch for it, and all its other feeds ride along.
+// One thread's sending. Messages cost far more than bytes, so a peer gets one only when a feed is due, and
+// all its other feeds ride along. Links with a timetable wait a little for those that are bound for the same
+// departure.
 class FrameSender {
  public:
   explicit FrameSender(TickContext& context) : context_(context) {}
@@ -35,16 +55,24 @@ class FrameSender {
   Nanos due_since() const { return due_since_; }
   void send_due();
 
-  bool has_batch(Peer peer, const Audience::Subscription& subscription) const;
-  bool is_due(const Audience::Subscriber& subscriber) const;
-  // One message. What is still due afterwards is left to the receiving thread.
-  void send(const Audience::Subscriber& subscriber);
+  // Both send one message, if it is due. What is still due afterwards is left to the receiving thread.
+  void send_now(const Audience::Subscriber& subscriber);
+  void send_or_hold(const Sharing& sharing, const Audience::Subscriber& subscriber, Nanos now);
 
  private:
+  enum class Readiness : std::uint8_t { kNotDue, kIncomplete, kReady };
+
   Tick unsent(Peer peer, const Audience::Subscription& subscription) const;
+  bool is_due(Peer peer, const Audience::Subscription& subscription) const;
+  Readiness readiness(const Sharing& sharing, const Audience::Subscriber& subscriber) const;
+  bool ends_round(const Audience& audience, Tick end) const;
+  // `wanted` says whether a feed with so many unsent ticks gets a frame.
+  void send(const Audience::Subscriber& subscriber, bool (*wanted)(Tick unsent, Cadence cadence));
   bool cut(Peer peer, Audience::Subscription& subscription);
 
   TickContext& context_;
+  std::shared_ptr<const Sharing> sharing_;
+  std::shared_ptr<const Audience> after_round_;  // that this thread has ended
   std::vector<std::shared_ptr<const Audience::Subscriber>> due_;
   Nanos due_since_ = kNever;
   Nanos noticed_at_ = 0;

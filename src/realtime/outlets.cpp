@@ -1,5 +1,7 @@
 #include "realtime/outlets.h"
 
+#include "realtime/pipeline.h"
+
 namespace myelin {
 namespace {
 
@@ -41,6 +43,29 @@ void Outlets::follow_placement() {
   audience_.reset();
 }
 
+// No frame waits for a copy that gives way, or whose tick keeps all threads busy for long.
+Tick Outlets::goal_of(const Pipeline& pipeline) const {
+  const bool is_slow = pipeline.tick_cost() > context_.run->nodes[context_.self].threads * kTickLength;
+  return is_slow || pipeline.tick() < pipeline.needed_from ? 0 : pipeline.limit.load();
+}
+
+void Outlets::expect(std::span<const std::shared_ptr<Pipeline>> pipelines, Tick gate, Nanos now) {
+  for (const auto& pipeline : pipelines) {
+    std::atomic<Tick>& bound_for = sharing_->bound_for[pipeline->module()];
+    if (const Tick tick = goal_of(*pipeline); bound_for != tick) bound_for = tick;
+  }
+  if (std::exchange(gate_, gate) >= gate || sharing_->round_end != 0) return;
+  const auto takes_part = [&](const auto& pipeline) {
+    const Tick tick = pipeline->tick();
+    const auto is_known = [&](FeedId feed) { return pipeline->known_until(feed, tick) >= gate; };
+    return tick < gate && gate - tick <= kTimetableTicks && goal_of(*pipeline) == gate &&
+           std::ranges::all_of(context_.run->feeds.into(pipeline->module()), is_known);
+  };
+  if (pipelines.empty() || !std::ranges::all_of(pipelines, takes_part)) return;
+  sharing_->round_end = gate;
+  round_began_ = now;
+}
+
 const std::shared_ptr<const Audience>& Outlets::audience() {
   for (const auto& [peer, of_peer] : subscriptions_) {
     const bool congested = context_.host->backlog(peer) > kMaxBacklog;
@@ -50,7 +75,8 @@ const std::shared_ptr<const Audience>& Outlets::audience() {
   }
   if (audience_) return audience_;
   const auto audience = std::make_shared<Audience>();
-  audience->subscribers.reserve(subscriptions_.size());
+  audience->sharing = sharing_;
+  moved();  // The last one may have had a message held.
   for (const auto& [peer, of_peer] : subscriptions_) {
     if (congested_.contains(peer)) continue;
     Audience::Subscriber& subscriber = audience->subscribers.emplace_back(peer);
@@ -64,13 +90,24 @@ const std::shared_ptr<const Audience>& Outlets::audience() {
   return audience_ = audience;
 }
 
-Nanos Outlets::poll(Nanos now) {
+Nanos Outlets::poll(Nanos now, Nanos latest) {
+  Nanos wake = congested_.empty() ? latest : std::min(latest, now + kTickLength);
+  // This comes first: a hold that begins later sees it, and an earlier one is seen below.
+  sharing_->next_poll = wake;
+  if (const Nanos overdue = round_began_ + 2 * Sharing::kPatience; sharing_->round_end != 0) {
+    if (now < overdue) wake = std::min(wake, overdue);
+    if (now >= overdue && sharing_->round_end.exchange(0) != 0) moved();
+  }
   const bool to_all = context_.frames_left.exchange(false);
   for (const Audience::Subscriber& subscriber : audience_->subscribers) {
-    if ((to_all || asking_.contains(subscriber.peer)) && sender_.is_due(subscriber)) sender_.send(subscriber);
+    if (asking_.contains(subscriber.peer)) sender_.send_now(subscriber);
+    if (to_all || subscriber.held_since <= now - Sharing::kPatience)
+      sender_.send_or_hold(*sharing_, subscriber, now);
+    if (const Nanos since = subscriber.held_since; since != kNever)
+      wake = std::min(wake, since + Sharing::kPatience);
   }
   asking_.clear();
-  return congested_.empty() ? kNever : now + kTickLength;
+  return wake;
 }
 
 }  // namespace myelin

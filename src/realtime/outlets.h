@@ -7,7 +7,7 @@
 namespace myelin {
 
 // Keeps the subscriptions to this node's feeds, on the receiving thread. The compute threads send what they
-// compute, and this sends the rest: samples, and what is asked for again.
+// compute, and this sends the rest: samples, what is asked for again, and what has waited too long.
 class Outlets {
  public:
   Outlets(TickContext& context, const RunView& view) : context_(context), view_(view) {}
@@ -18,18 +18,27 @@ class Outlets {
   // A track has moved, and not by a compute thread.
   void moved() { context_.frames_left = true; }
 
+  // Says which modules are worth waiting for. Call it before waking threads. `gate` is the pacer's limit if
+  // that lets a round's ticks through at a time, and otherwise 0.
+  void expect(std::span<const std::shared_ptr<Pipeline>> pipelines, Tick gate, Nanos now);
+
   // Call these in turn, and publish the audience between them if it is a new one.
   const std::shared_ptr<const Audience>& audience();
-  // Returns when to call them again.
-  Nanos poll(Nanos now);
+  // Returns when to call them again, which is by `latest`.
+  Nanos poll(Nanos now, Nanos latest = kNever);
 
  private:
+  Tick goal_of(const Pipeline& pipeline) const;
+
   TickContext& context_;
   const RunView& view_;
   std::map<Peer, std::map<FeedId, std::shared_ptr<Audience::Subscription>>> subscriptions_;
   std::set<Peer> congested_;
   std::set<Peer> asking_;
   std::shared_ptr<const Audience> audience_;  // null if it is out of date
+  const std::shared_ptr<Sharing> sharing_ = std::make_shared<Sharing>(context_.projected.size());
+  Tick gate_ = 0;
+  Nanos round_began_ = 0;
   FrameSender sender_{context_};
 };
 

@@ -66,13 +66,21 @@ void Scheduler::receive(Peer from, const Message& message) {
   }
 }
 
-// Where waking threads is much of what a node does, two ticks at a time halve that for a millisecond of the
-// lead.
-Pacer::Gate Scheduler::gate() const {
-  const auto is_cheap = [](const auto& pipeline) { return 2 * pipeline->tick_cost() < kShortTask; };
-  const bool in_pairs =
-      context_->run->options.lead >= 4 * kTickLength && std::ranges::all_of(agenda_.pipelines, is_cheap);
-  return Pacer(context_->run->options, agenda_.view).gate(now_, in_pairs ? 2 : 1);
+// Where waking threads and sending are much of what a node does, each further tick shares that for a
+// millisecond of the lead.
+Tick Scheduler::ticks_at_a_time() const {
+  Nanos dearest = 0;
+  Nanos all = 0;
+  for (const auto& pipeline : agenda_.pipelines) {
+    dearest = std::max(dearest, pipeline->tick_cost());
+    all += pipeline->tick_cost();
+  }
+  const Nanos lead = context_->run->options.lead;
+  const bool rounds_are_short =
+      2 * all < std::ssize(agenda_.pipelines) * kShortTask &&
+      kTimetableTicks * all < context_->run->nodes[context_->self].threads * kTickLength;
+  if (lead >= kDefaultLead && rounds_are_short) return kTimetableTicks;
+  return lead >= 4 * kTickLength && 2 * dearest < kShortTask ? 2 : 1;
 }
 
 Nanos Scheduler::poll_runners(Tick limit) {
@@ -99,8 +107,10 @@ Nanos Scheduler::poll_runners(Tick limit) {
 
 Nanos Scheduler::poll() {
   read_clock();
-  const auto [limit, gate_moves_at] = gate();
+  const Tick step = ticks_at_a_time();
+  const auto [limit, gate_moves_at] = Pacer(context_->run->options, agenda_.view).gate(now_, step);
   const Nanos look_again = poll_runners(limit);
+  outlets_.expect(agenda_.pipelines, step == kTimetableTicks && gate_moves_at != kNever ? limit : 0, now_);
   const std::shared_ptr<const Audience>& audience = outlets_.audience();
   if (std::exchange(agenda_changed_, false) || audience != agenda_.audience) {
     agenda_.audience = audience;
@@ -108,7 +118,7 @@ Nanos Scheduler::poll() {
   }
   if (const unsigned threads = survey(agenda_, UINT_MAX, now_).threads_wanted())
     context_->host->wake(threads);
-  const Nanos wake = std::min({gate_moves_at, look_again, inlets_.poll(), outlets_.poll(now_)});
+  const Nanos wake = outlets_.poll(now_, std::min({gate_moves_at, look_again, inlets_.poll()}));
   context_->expect_poll(std::max(wake, now_));
   return wake;
 }

@@ -32,7 +32,7 @@ class Scheduler final : public TickActor {
 
  private:
   void read_clock();
-  Pacer::Gate gate() const;
+  Tick ticks_at_a_time() const;
   Nanos poll_runners(Tick limit);
 
   const std::shared_ptr<TickContext> context_;

@@ -104,7 +104,7 @@ TEST_F(OverrunTracerTest, ALinkIsNotToBlameForAFrameThatAStalledNodeHadNotRead) 
 
 TEST_F(OverrunTracerTest, ALinkIsNotToBlameForAFrameThatAStalledNodeHadNotSent) {
   const Feed& link = run.feeds[run.feeds.into(0).front()];
-  stall = during(1, 100 + link.batch, 101 + link.batch, 200'000, 0);
+  stall = during(1, 100 + link.cadence.batch, 101 + link.cadence.batch, 200'000, 0);
   transit = during(0, 100 + link.reach, 101 + link.reach,
                    201'000 + 1000 * static_cast<std::int32_t>(link.reach), 1000);
   play();

@@ -19,7 +19,7 @@ class OutletsTest : public ::testing::Test, protected testing::LoneNode {
     }
   }
 
-  Tick batch(FeedId link) const { return context.run->feeds[link].batch; }
+  Tick batch(FeedId link) const { return context.run->feeds[link].cadence.batch; }
   void compute(ModuleId module, Tick stop) {
     while (ticks.projected[module].to() < stop) ticks.projected[module].push({});
     worker.review(outlets.audience(), module, 0);
