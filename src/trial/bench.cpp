@@ -238,6 +238,8 @@ class Bench {
     const Nanos closing = lap();
     const Nanos all = std::max<Nanos>(1, last - began);
     // A node with more threads cuts finer slices, unless they could not be cut evenly even for these.
+    // So does a module that is larger than this.
+    slice = std::llround(static_cast<double>(slice) * setting_.share);
     if (slice * kUsualThreads < all) slice = 0;
     const auto share = [&](Nanos time) { return static_cast<double>(time) / static_cast<double>(all); };
     const Nanos serial = is_plastic(rig_) ? opening + slice + closing : std::max({opening, slice, closing});
@@ -350,12 +352,12 @@ class Bench {
 
 // A module that has been timed, and still has its memory.
 struct Timed {
-  // `taken` is what the bench was found to take.
-  Timings with_bytes(double taken) const {
+  // `taken` is what the bench was found to take, and up to `fixed` of that does not grow with the module.
+  Timings with_bytes(double taken, double fixed) const {
     // Not all of the least grows with the targets, so only the rest is scaled.
     const double rest = taken + beyond_least;
     Timings all = timings;
-    all.bytes += std::clamp(rest, 0.0, kBenchBytes) + std::max(rest - kBenchBytes, 0.0) / timings.scale;
+    all.bytes += std::clamp(rest, 0.0, fixed) + std::max(rest - fixed, 0.0) / timings.scale;
     return all;
   }
 
@@ -451,7 +453,7 @@ Timings time_module(const BenchSetting& setting, ModuleId module, const std::vec
   double before = 0;
   const Timed timed =
       time_on_bench({setting, module, stimuli, stretches}, [&] { before = resident_bytes(); });
-  return timed.with_bytes(resident_bytes() - before);
+  return timed.with_bytes(resident_bytes() - before, kBenchBytes);
 }
 
 std::vector<Timings> time_side_by_side(const std::vector<BenchJob>& jobs, Parallel& team) {
@@ -461,7 +463,7 @@ std::vector<Timings> time_side_by_side(const std::vector<BenchJob>& jobs, Parall
   std::vector<Timings> timings;
   for (double before = allocated_bytes(); Timed & timed : all) {
     timed.bench.reset();
-    timings.push_back(timed.with_bytes(before - allocated_bytes()));
+    timings.push_back(timed.with_bytes(before - allocated_bytes(), 0));
     before = allocated_bytes();
   }
   return timings;

@@ -111,7 +111,7 @@ TEST(Feasibility, ManyTightLoopsAreSlowerThanOne) {
   };
   const auto [one, one_loop] = pace_with(1);
   const auto [many, many_loops] = pace_with(8);
-  EXPECT_NEAR(many_loops, one_loop + 0.055, 0.01);
+  EXPECT_NEAR(many_loops, one_loop, 0.01) << "the leaves share their messages";
   EXPECT_NEAR(one, one_loop, 0.02);
   EXPECT_GT(many - many_loops, one - one_loop + 0.07);
 }

@@ -1,0 +1,114 @@
+// Modules in tight loops, whose frames share messages. Simulated time is the same in every run, so it can be
+// a pass mark.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "engine/engine.h"
+#include "model/load.h"
+#include "sim/growth/brains.h"
+
+namespace myelin::sim {
+namespace {
+
+std::string tight_link(ModuleId source, ModuleId target) {
+  return fmt::format(
+      "[[projection]]\nfrom = 'm{}'\nto = 'm{}'\nconnect = 'one_to_one'\nweight = 0.1\ndelay = 2\n", source,
+      target);
+}
+
+// Modules 0 to 3 are on nodes 0 and 1, and in loops with each of 4 to 7 on nodes 2 and 3. In a paced run, 8
+// is beside the first four and sends to 9 beside the others. It hears only 10, which is on nodes 4 and 5.
+std::shared_ptr<const Setup> tight_setup(std::uint32_t departures, std::optional<Nanos> lead) {
+  std::string text;
+  for (ModuleId module = 0; module <= 10; ++module) text += module_text(module);
+  for (ModuleId near = 0; near < 4; ++near) {
+    for (ModuleId far = 4; far < 8; ++far) text += tight_link(near, far) + tight_link(far, near);
+  }
+  if (lead) text += tight_link(10, 8) + tight_link(8, 9);
+  Setup setup{.id = 1, .numerics = kNumericsVersion, .model = parse_model(text)};
+  setup.options = {.end = 100'000, .paced = lead.has_value()};
+  setup.options.lead = lead.value_or(kDefaultLead);
+  for (NodeId node = 0; node < 9; ++node)
+    setup.nodes.push_back({.name = fmt::format("n{}", node), .threads = 3, .machine = node});
+  setup.plan.homes.assign(4, {0, 1});
+  setup.plan.homes.resize(8, {2, 3});
+  setup.plan.homes.insert(setup.plan.homes.end(), {{0, 1}, {2, 3}, {4, 5}});
+  setup.plan.work.assign(11, 0.1);
+  setup.plan.members = {6, 7, 8};
+  setup.plan.departures = departures;
+  return std::make_shared<Setup>(std::move(setup));
+}
+
+class TightLoops : public Brains {
+ public:
+  TightLoops(std::uint32_t departures, std::optional<Nanos> lead, Nanos one_way)
+      : Brains(tight_setup(departures, lead), {.compute = 100 * kMicrosecond, .compute_threads = 3}) {
+    world.network().wires.delay = one_way;
+    world.network().on_send = [this](NodeId from, NodeId to, ByteView bytes) {
+      if (from != 0 || to != 2) return;
+      const Envelope envelope = decode_envelope(bytes);
+      if (const auto* frames = std::get_if<msg::Frames>(&envelope.message)) see(*frames);
+    };
+    client().commands().open(true);
+    EXPECT_TRUE(world.run_until([&] { return saved() > 100; }, 2 * kSecond));
+  }
+
+  // From node 0 to node 2.
+  struct Flow {
+    Tick ticks = 0;  // of module 0
+    std::int64_t messages = 0;
+    Nanos longest_gap = 0;  // between its frames
+  };
+  Flow watch(Nanos time) {
+    flow_ = {};
+    world.run_for(time);
+    return flow_;
+  }
+  Tick lag_of(ModuleId module) const { return sent_.at(0) - sent_.at(module); }
+
+ private:
+  void see(const msg::Frames& message) {
+    const Tick before = sent_[0];
+    for (const Frame& frame : message.frames) {
+      Tick& sent = sent_[wiring_.links[frame.feed].source];
+      sent = std::max(sent, frame.to);
+    }
+    ++flow_.messages;
+    if (sent_[0] == before) return;
+    flow_.ticks += sent_[0] - before;
+    flow_.longest_gap = std::max(flow_.longest_gap, world.now() - std::exchange(last_sent_, world.now()));
+  }
+
+  Wiring wiring_{setup->model};
+  std::map<ModuleId, Tick> sent_;
+  Nanos last_sent_ = 0;
+  Flow flow_;
+};
+
+TEST(Timetable, EveryHopGainsItsWholeReachWithOneMessageForEachDeparture) {
+  for (const std::uint32_t departures : {1, 2, 3}) {
+    const TightLoops::Flow flow =
+        TightLoops(departures, std::nullopt, 2 * kMillisecond).watch(300 * kMillisecond);
+    // Two ticks a hop would be fewer than 290.
+    EXPECT_GT(flow.ticks, 320) << departures;
+    EXPECT_LE(3 * flow.messages, flow.ticks * departures * 11 / 10) << departures;
+  }
+}
+
+TEST(Timetable, ANeighbourThatStopsAndCatchesUpIsWaitedForOnceAndBriefly) {
+  // Only the longer lead has rounds.
+  for (const auto& [departures, lead] : {std::pair(1U, 3), {2U, 3}, {3U, 3}, {2U, 8}}) {
+    TightLoops run(departures, lead * kMillisecond, kMillisecond);
+    const TightLoops::Flow sound = run.watch(200 * kMillisecond);
+    for (const auto change : {&Machine::pause, &Machine::resume}) {
+      for (const NodeId holder : {4, 5}) (run.world[holder].*change)();
+      const TightLoops::Flow flow = run.watch(600 * kMillisecond);
+      EXPECT_NEAR(flow.ticks, 600, 6);
+      EXPECT_LE(flow.longest_gap, sound.longest_gap + 2 * kMillisecond) << departures;
+      EXPECT_EQ(run.lag_of(8) > 500, change == &Machine::pause);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace myelin::sim
