@@ -16,6 +16,8 @@ constexpr std::int64_t kLoyalty = 3;
 // journal/stages-of-a-large-module.md.
 constexpr double kDominantShare = 0.6;
 constexpr std::int64_t kOpeningLead = 3;
+// A smaller part of a tick is not worth a thread that spins between its rounds.
+constexpr Nanos kWorthAHelper = 40 * kMicrosecond;
 
 }  // namespace
 
@@ -35,6 +37,8 @@ Pipeline::Pipeline(TickContext& context, ModuleId module, std::shared_ptr<Steppe
     slice.stage.release(stepper_->tick());
     sends_ |= slice.sends = stepper_->engine().sends(index++);
   }
+  if (has_helpers_ && stepper_->engine().has_rounds())
+    crew_ = std::make_unique<Crew>(*context.host, context.run->nodes[context.self].threads);
   output_->tick = stepper_->tick();
 }
 
@@ -67,7 +71,7 @@ std::optional<Task> Pipeline::task_at_front(Tick tick, Nanos now) {
   if (halted_) return std::nullopt;
   const Tick open_ticks = tick - closing_.tick();
   const Nanos cost = std::clamp<Nanos>(tick_cost(), 1, kShortTask);
-  const bool whole = !has_helpers_ || cost < kShortTask;
+  const bool whole = !has_helpers_ || crew_ || cost < kShortTask;
   if (open_ticks > (whole || tick == block_end_ || tick == begins_alone_ ? 0 : 1)) return std::nullopt;
   if (tick == block_end_) return Task{this, Kind::kCloseBlock, tick, 0, cost};
   if (tick < limit && has_input(tick)) {
@@ -83,8 +87,21 @@ std::optional<Task> Pipeline::task_at_front(Tick tick, Nanos now) {
   return Task{this, Kind::kCutStub, tick, 0, cost};
 }
 
+// Any task of another module at the same tick goes first, since that needs no waiting.
+std::int64_t Pipeline::rank_of_help() const {
+  return 2 * tick() + kLoyalty + 1 + (tick() < needed_from ? 2 * kMaxTick : 0);
+}
+
+void Pipeline::help(unsigned thread, const std::function<std::int64_t()>& others) {
+  crew_->help(thread, [&] {
+    const std::int64_t rank = others();
+    return rank != INT64_MAX && rank < rank_of_help();
+  });
+}
+
 void Pipeline::offer(Choice& choice) {
-  const bool hurries = dominates_ && tick_cost() > 2 * kShortTask;
+  if (crew_ && crew_->vacancies() > 0) choice.offer({this, Kind::kHelp}, rank_of_help(), 0);
+  const bool hurries = !crew_ && dominates_ && tick_cost() > 2 * kShortTask;
   const auto offer = [&](const Task& task, bool sends, bool in_cache, std::size_t count = 1) {
     const Tick lead = (sends ? kSendersLead : 0) + (hurries && task.kind != Kind::kSlice ? kOpeningLead : 0);
     const Tick gives_way = task.tick < needed_from ? 2 * kMaxTick : 0;
@@ -116,6 +133,7 @@ void Pipeline::offer(Choice& choice) {
 bool Pipeline::take(Task& task, unsigned thread) {
   task.began = context_.host->now();
   task.stop = task.tick;
+  if (task.kind == Kind::kHelp) return true;
   if (task.kind == Kind::kSlice) {
     if (!slices_[task.index].stage.take(task.tick)) return false;
     slices_[task.index].thread.store(thread, std::memory_order_relaxed);
@@ -178,13 +196,20 @@ void Pipeline::work(Task& task, const RunView& view) {
   context_.host->post_back(std::bind_front(&RunnerOutput::report_failure, output_, failure));
 }
 
+void Pipeline::run_whole(const Task& task) {
+  if (!crew_ || tick_cost() < kShortTask) return stepper_->run(task.stop);
+  crew_->begin(std::min<Nanos>(tick_cost() / kWorthAHelper, crew_->width()));
+  stepper_->run(task.stop, *crew_);
+  times_[task.tick % 2].thread_time += crew_->end();
+}
+
 void Pipeline::compute(Task& task, const RunView& view) {
   switch (task.kind) {
     case Kind::kWhole: {
       task.stop = take_intake(task.tick, task.tick + ticks_for_a_task(task.tick, view));
       if (task.stop == task.tick) return;
       begin_timing(task);
-      return stepper_->run(task.stop);
+      return run_whole(task);
     }
     case Kind::kOpen:
       if (take_intake(task.tick, task.tick + 1) == task.tick) return;
@@ -205,6 +230,8 @@ void Pipeline::compute(Task& task, const RunView& view) {
       return stepper_->close_block();
     case Kind::kCutStub:
       return stepper_->cut_stub();
+    case Kind::kHelp:
+      return;
   }
 }
 

@@ -1,4 +1,5 @@
-// A computing copy's work, as tasks that any compute thread may take. No thread ever waits for another.
+// A computing copy's work, as tasks that any compute thread may take. Only in a Crew does a thread wait for
+// another.
 //
 // A cheap tick is one task. Any other goes through stages, each with a tick of its own:
 //
@@ -6,9 +7,12 @@
 //
 // The next tick may open before this one is closed, so slices can be a tick apart. Only at the end of a block
 // must they all meet, for the digest of the state.
+//
+// A tick of several rounds is one task too, whatever it costs. Other threads help with it in a Crew.
 #pragma once
 
 #include "base/mailbox.h"
+#include "realtime/crew.h"
 #include "realtime/piece_pool.h"
 #include "realtime/runner_orders.h"
 #include "realtime/stepper.h"
@@ -20,7 +24,7 @@ namespace myelin {
 inline constexpr Nanos kShortTask = kTickLength / 4;
 
 struct Task {
-  enum class Kind : std::uint8_t { kWhole, kOpen, kPiece, kSlice, kCloseBlock, kCutStub };
+  enum class Kind : std::uint8_t { kWhole, kOpen, kPiece, kSlice, kCloseBlock, kCutStub, kHelp };
   Pipeline* pipeline = nullptr;
   Kind kind = Kind::kWhole;
   Tick tick = 0;
@@ -74,6 +78,8 @@ class Pipeline {
   // False if another thread was quicker.
   bool take(Task& task, unsigned thread);
   void work(Task& task, const RunView& view);
+  // Instead of work() and finish(). `others` gives the rank of the other modules' most pressing task.
+  void help(unsigned thread, const std::function<std::int64_t()>& others);
   // Says whether the module's tracks have grown.
   bool finish(Task& task, const RunView& view);
 
@@ -103,6 +109,8 @@ class Pipeline {
   };
 
   std::optional<Task> task_at_front(Tick tick, Nanos now);
+  std::int64_t rank_of_help() const;
+  void run_whole(const Task& task);
   bool has_input(Tick tick);
   Tick take_intake(Tick tick, Tick stop);
   Tick ticks_for_a_task(Tick tick, const RunView& view) const;
@@ -122,6 +130,7 @@ class Pipeline {
   const bool has_helpers_;
   const bool dominates_;  // its node
   bool sends_ = false;
+  std::unique_ptr<Crew> crew_;
   std::vector<Slice> slices_;
   const std::shared_ptr<Mailbox<Bytes>> checkpoint_rooms_ = std::make_shared<Mailbox<Bytes>>();
 

@@ -29,8 +29,23 @@ bool Worker::take() {
   }
 }
 
+void Worker::work() {
+  if (task_.kind != Task::Kind::kHelp) return task_.pipeline->work(task_, agenda_.view);
+  // A new agenda may lack it.
+  const std::shared_ptr<Pipeline> helped = *std::ranges::find_if(
+      agenda_.pipelines, [&](const auto& each) { return each.get() == task_.pipeline; });
+  helped->help(thread_, [&] {
+    context_->refresh(agenda_, version_);
+    Choice choice{thread_, context_->host->now()};
+    for (const std::shared_ptr<Pipeline>& pipeline : agenda_.pipelines) {
+      if (pipeline != helped) pipeline->offer(choice);
+    }
+    return choice.rank;
+  });
+}
+
 void Worker::finish() {
-  if (!task_.pipeline->finish(task_, agenda_.view)) return;
+  if (task_.kind == Task::Kind::kHelp || !task_.pipeline->finish(task_, agenda_.view)) return;
   // Who subscribed during the task has not had its ticks.
   const ModuleId module = task_.pipeline->module();
   context_->refresh(agenda_, version_);

@@ -14,7 +14,7 @@ class Worker final : public TickWorker {
 
   bool take() override;
   bool expects_task() const override { return expects_task_; }
-  void work() override { task_.pipeline->work(task_, agenda_.view); }
+  void work() override;
   void finish() override;
 
  private:

@@ -12,8 +12,8 @@ namespace {
 
 // Two pairs of modules in loops, with nothing between the pairs. Each module has several bands, strips of one
 // band and of all, queues, spike sources and a probe.
-std::shared_ptr<const Blueprint> two_loops(unsigned threads) {
-  std::string text;
+std::shared_ptr<const Blueprint> two_loops(unsigned threads, double step) {
+  std::string text = fmt::format("step = {}\n", step);
   for (int module = 0; module < 4; ++module) {
     text += fmt::format(R"(
       [[module]]
@@ -33,7 +33,7 @@ std::shared_ptr<const Blueprint> two_loops(unsigned threads) {
           "delay = {}",
           module, from, to, degree, weight, delay);
     };
-    project("a", module, 200, -0.01, "{ uniform = [1, 2] }");
+    project("a", module, 200, -0.01, fmt::format("{{ uniform = [{}, 2] }}", step).c_str());
     project("s", module, 20, 0.3, "{ uniform = [1, 30] }");
     project("b", module ^ 1, 30, 0.05, "1");
   }
@@ -46,7 +46,8 @@ std::shared_ptr<const Blueprint> two_loops(unsigned threads) {
 
 class ThreadedNode final : public TickHost {
  public:
-  explicit ThreadedNode(unsigned threads) : run_(two_loops(threads)), threads_(threads, {}) {
+  explicit ThreadedNode(unsigned threads, double step = 1)
+      : run_(two_loops(threads, step)), threads_(threads, {}) {
     view_.phase = Phase::kRunning;
     view_.has_clock = true;
     view_.placement = std::make_shared<Placement>(Placement{.holders = {4, {{0, true}, {1, true}}}});
@@ -139,6 +140,18 @@ TEST(TickThreads, SlicesOnManyGiveTheBlocksOfWholeTicksOnOne) {
   ASSERT_TRUE(one.run(kBlocks, [&] { return one.modules_with(kBlocks) == 4; }));
   for (const unsigned threads : {2, 7}) {
     ThreadedNode many(threads);
+    ASSERT_TRUE(many.run(kBlocks, [&] { return many.modules_with(kBlocks) == 4; }));
+    EXPECT_EQ(many.digests, one.digests);
+  }
+}
+
+// The crews of four modules compete for the threads, and none may starve another.
+TEST(TickThreads, RoundsOnManyGiveTheBlocksOfOne) {
+  constexpr Tick kBlocks = 4;
+  ThreadedNode one(1, 0.2);
+  ASSERT_TRUE(one.run(kBlocks, [&] { return one.modules_with(kBlocks) == 4; }));
+  for (const unsigned threads : {2, 7}) {
+    ThreadedNode many(threads, 0.2);
     ASSERT_TRUE(many.run(kBlocks, [&] { return many.modules_with(kBlocks) == 4; }));
     EXPECT_EQ(many.digests, one.digests);
   }

@@ -1,0 +1,141 @@
+#include "realtime/crew.h"
+
+#include <immintrin.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace myelin {
+namespace {
+
+constexpr std::uint64_t kShareMask = 0xffff;
+constexpr std::size_t kSharesForEach = 16;
+// A thread that waits longer may be keeping the one that it waits for off a core.
+constexpr Nanos kCrewPatience = 200 * kMicrosecond;
+constexpr Nanos kBetweenLooksAround = 50 * kMicrosecond;
+constexpr Nanos kBetweenInvitations = 250 * kMicrosecond;
+
+}  // namespace
+
+Crew::Crew(TickHost& host, unsigned width)
+    : host_(host), seats_(width), claims_(std::min<std::size_t>(kSharesForEach * width, kShareMask)) {}
+
+void Crew::begin(unsigned threads) {
+  wanted_ = std::clamp(threads, 1U, width()) - 1;
+  if (helpers_ < wanted_) invite(host_.now());
+}
+
+void Crew::invite(Nanos now) {
+  invited_at_ = now;
+  invited_ = wanted_;
+  if (const unsigned missing = vacancies()) host_.wake(missing);
+}
+
+Nanos Crew::end() {
+  if (invited_ != 0) invited_ = 0;
+  return help_time_.exchange(0) - std::exchange(waited_, 0);
+}
+
+unsigned Crew::vacancies() const {
+  const unsigned invited = invited_;
+  return invited - std::min(invited, helpers_.load());
+}
+
+void Crew::for_each(std::size_t count, const std::function<void(std::size_t)>& body) {
+  if (count <= 1 || wanted_ == 0) return Serial().for_each(count, body);
+  const std::size_t shares = std::min(count, claims_.size());
+  const std::uint64_t loop = (loop_ | kShareMask) + 1 + shares;
+  body_ = &body;
+  count_ = count;
+  loop_.store(loop, std::memory_order_release);
+  if (helpers_ < wanted_) {
+    if (const Nanos now = host_.now(); now - invited_at_ >= kBetweenInvitations) invite(now);
+  }
+  left_to_helpers_ += shares - work(loop, 0);
+  await_helpers();
+  if (!failed_) return;
+  failed_ = false;
+  std::rethrow_exception(std::exchange(failure_, nullptr));
+}
+
+void Crew::await_helpers() {
+  if (helped_ == left_to_helpers_) return;
+  const Nanos began = host_.now();
+  Nanos now = began;
+  for (std::uint32_t seen = helped_; seen != left_to_helpers_; seen = helped_, now = host_.now()) {
+    _mm_pause();
+    if (now - began < kCrewPatience) continue;
+    leader_sleeps_ = true;
+    helped_.wait(seen);
+    leader_sleeps_ = false;
+  }
+  waited_ += now - began;
+}
+
+bool Crew::try_share(std::uint64_t loop, std::size_t share) {
+  std::uint64_t last = claims_[share].value;
+  if (last >= loop || !claims_[share].value.compare_exchange_strong(last, loop)) return false;
+  const std::size_t shares = loop & kShareMask;
+  try {
+    for (std::size_t index = count_ * share / shares; index < count_ * (share + 1) / shares; ++index)
+      (*body_)(index);
+  } catch (...) {
+    if (!failed_.exchange(true)) failure_ = std::current_exception();
+  }
+  return true;
+}
+
+// A seat has the same run of shares in every loop, which keeps their data in its cache. It then takes others'
+// from their ends. Returns how many it did.
+unsigned Crew::work(std::uint64_t loop, unsigned seat) {
+  const std::size_t shares = loop & kShareMask;
+  const std::size_t first = (shares * seat + width() - 1) / width();
+  const std::size_t last = (shares * (seat + 1) + width() - 1) / width();
+  unsigned done = 0;
+  for (std::size_t share = first; share < last; ++share) done += try_share(loop, share) ? 1 : 0;
+  for (std::size_t back = 1; back <= shares - (last - first); ++back)
+    done += try_share(loop, back <= first ? first - back : first + shares - back) ? 1 : 0;
+  return done;
+}
+
+// Or 0 if none is free.
+unsigned Crew::take_seat(unsigned thread) {
+  for (unsigned tried = 0; tried + 1 < width(); ++tried) {
+    const unsigned seat = 1 + (thread + tried) % (width() - 1);
+    if (seats_[seat].value == 0 && seats_[seat].value.exchange(1) == 0) return seat;
+  }
+  return 0;
+}
+
+void Crew::help(unsigned thread, const std::function<bool()>& has_better_to_do) {
+  const unsigned seat = take_seat(thread);
+  if (seat == 0) return;
+  ++helpers_;
+  std::uint64_t seen = 0;
+  Nanos idle_since = host_.now();
+  for (Nanos now = idle_since, looked_around = now;; now = host_.now()) {
+    if (const std::uint64_t loop = loop_; std::exchange(seen, loop) != loop) {
+      const unsigned done = work(loop, seat);
+      idle_since = host_.now();
+      if (done > 0) {
+        help_time_ += idle_since - now;
+        helped_ += done;
+        if (leader_sleeps_) helped_.notify_one();
+      }
+      now = idle_since;
+    }
+    if (now - idle_since >= kCrewPatience) {
+      invited_ = 0;  // or it would come straight back
+      break;
+    }
+    if (now - looked_around >= kBetweenLooksAround) {
+      if (has_better_to_do()) break;
+      looked_around = now;
+    }
+    _mm_pause();
+  }
+  seats_[seat].value = 0;
+  --helpers_;
+}
+
+}  // namespace myelin

@@ -1,0 +1,70 @@
+// Fork and join, for a module whose threads meet several times in a tick. As tasks, each meeting would cost
+// more than the work between two.
+//
+// One thread leads, and does whatever no helper has begun, so it never waits for one that is absent. Helpers
+// come and go at any time. See journal/rounds-and-buckets.md.
+#pragma once
+
+#include <atomic>
+#include <exception>
+
+#include "base/parallel.h"
+#include "platform/tick_host.h"
+
+namespace myelin {
+
+class Crew final : public Parallel {
+ public:
+  Crew(TickHost& host, unsigned width);
+
+  // --- For the leader.
+  // Says how many threads the coming loops are worth, and wakes those that are missing.
+  void begin(unsigned threads);
+  void for_each(std::size_t count, const std::function<void(std::size_t)>& body) override;
+  unsigned width() const override { return seats_.size(); }
+  // Returns how long helpers have worked since begin(), less the leader's waiting.
+  Nanos end();
+
+  // --- For any other thread.
+  unsigned vacancies() const;
+  // Returns once no loop has come for a while, or when the thread has better to do.
+  void help(unsigned thread, const std::function<bool()>& has_better_to_do);
+
+ private:
+  struct alignas(64) Cell {
+    std::atomic<std::uint64_t> value = 0;
+  };
+
+  void invite(Nanos now);
+  unsigned take_seat(unsigned thread);
+  unsigned work(std::uint64_t loop, unsigned seat);
+  bool try_share(std::uint64_t loop, std::size_t share);
+  void await_helpers();
+
+  TickHost& host_;
+  std::vector<Cell> seats_;  // whether each is taken; the first is the leader's
+  // A loop is cut into *shares*, which are single indices unless those are very many. Each has the last loop
+  // in which it was claimed, so a helper that was stalled cannot claim it for an old one.
+  std::vector<Cell> claims_;
+
+  alignas(64) std::atomic<std::uint64_t> loop_ = 0;  // its number, and below that how many shares it has
+  const std::function<void(std::size_t)>* body_ = nullptr;
+  std::size_t count_ = 0;
+
+  alignas(64) std::atomic<std::uint32_t> helped_ = 0;  // shares, ever
+  std::atomic<Nanos> help_time_ = 0;
+  std::atomic<bool> leader_sleeps_ = false;
+  std::atomic<bool> failed_ = false;
+  std::exception_ptr failure_;
+
+  alignas(64) std::atomic<unsigned> helpers_ = 0;
+  std::atomic<unsigned> invited_ = 0;
+
+  // The leader's own.
+  alignas(64) unsigned wanted_ = 0;
+  std::uint32_t left_to_helpers_ = 0;
+  Nanos invited_at_ = 0;
+  Nanos waited_ = 0;
+};
+
+}  // namespace myelin

@@ -1,0 +1,77 @@
+#include "realtime/crew.h"
+
+#include <gtest/gtest.h>
+
+#include <latch>
+#include <thread>
+
+namespace myelin {
+namespace {
+
+// Its clock moves whenever it is read, so helpers give up and the leader sleeps again and again.
+class ImpatientHost final : public TickHost {
+ public:
+  void drive(std::shared_ptr<TickActor> /*actor*/) override {}
+  void post(std::function<void()> /*task*/) override {}
+  void post_back(std::function<void()> /*task*/) override {}
+  void compute(std::int64_t /*rank*/, std::function<void(Parallel&)> /*work*/,
+               std::function<void()> /*done*/) override {}
+  Nanos now() override { return now_ += 10 * kMicrosecond; }
+  void wake(unsigned threads) override { woken += threads; }
+  void send(Peer /*to*/, Bytes /*datagram*/) override {}
+  void flush() override {}
+  std::size_t backlog(Peer /*to*/) override { return 0; }
+
+  unsigned woken = 0;
+
+ private:
+  std::atomic<Nanos> now_ = 0;
+};
+
+std::jthread keep_helping(Crew& crew, unsigned thread) {
+  return std::jthread([&crew, thread](const std::stop_token& stop) {
+    while (!stop.stop_requested()) crew.help(thread, [thread] { return thread % 2 == 0; });
+  });
+}
+
+TEST(Crew, NeedsNoneOfTheHelpersThatItInvites) {
+  ImpatientHost host;
+  Crew crew(host, 8);
+  crew.begin(5);
+  EXPECT_EQ(host.woken, 4);
+  EXPECT_EQ(crew.vacancies(), 4);
+  std::vector<int> calls(11);
+  crew.for_each(calls.size(), [&](std::size_t index) { ++calls[index]; });
+  EXPECT_EQ(calls, std::vector(11, 1));
+  crew.end();
+  EXPECT_EQ(crew.vacancies(), 0);
+}
+
+TEST(Crew, DoesEachIndexOnceWhileHelpersComeAndGo) {
+  ImpatientHost host;
+  Crew crew(host, 3);
+  const std::array helpers = {keep_helping(crew, 0), keep_helping(crew, 1), keep_helping(crew, 2)};
+  crew.begin(3);
+  for (std::size_t loop = 0; loop < 5000; ++loop) {
+    std::vector<int> calls(loop * 7 % 70);
+    crew.for_each(calls.size(), [&](std::size_t index) { ++calls.at(index); });
+    ASSERT_EQ(calls, std::vector(calls.size(), 1));
+  }
+}
+
+TEST(Crew, HandsAHelpersFailureToTheLeader) {
+  ImpatientHost host;
+  Crew crew(host, 2);
+  const std::jthread helper = keep_helping(crew, 1);
+  crew.begin(2);
+  std::latch both(2);
+  const auto fail_on_helper = [&](std::size_t /*index*/) {
+    both.arrive_and_wait();
+    if (std::this_thread::get_id() == helper.get_id()) throw std::domain_error("not finite");
+  };
+  EXPECT_THROW(crew.for_each(2, fail_on_helper), std::domain_error);
+  EXPECT_NO_THROW(crew.for_each(2, [](std::size_t /*index*/) {}));
+}
+
+}  // namespace
+}  // namespace myelin
