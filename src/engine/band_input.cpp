@@ -91,12 +91,14 @@ void BandInput::admit(Step first, std::uint32_t steps) {
   // The tables are in main memory, so all their entries are fetched together first.
   Burst burst;
   for (const auto& [history, age, strip] : feeds_) {
+    const std::size_t entries =
+        (strip.waits > 1 ? 8 : round_up(strip.rows_per_source, kLanes)) + 1;  // that are read
     for (Step due = first; due < first + steps; ++due) {
       const std::span<const NeuronId> spikes = spikes_among(history->at(due - age), strip.sources);
       if (spikes.empty()) continue;
       arrivals.push_back({&strip, spikes, due});
       for (const NeuronId neuron : spikes)
-        burst.add(strip.entries_of(neuron), (strip.rows_per_source + 1) * strip.table.entry_bytes);
+        burst.add(strip.entries_of(neuron), entries * strip.table.entry_bytes);
     }
   }
   burst.fetch();

@@ -16,7 +16,7 @@ void sum_words(const Subrows& subrows, const Batch& batch, std::size_t size, con
 template <class Entry>
 HWY_NOINLINE void put_subrows(const BandedStrip& strip, std::span<const NeuronId> spikes, std::uint32_t due) {
   constexpr std::uint32_t kAtOnce = 64;
-  const hn::CappedTag<Entry, kAtOnce> tag;
+  const hn::CappedTag<Entry, kLanes> tag;
   const std::uint32_t delays = strip.rows_per_source;
   Buckets<std::uint64_t>::Writer buckets(strip.waiting->subrows);
   for (const NeuronId neuron : spikes) {
@@ -25,15 +25,15 @@ HWY_NOINLINE void put_subrows(const BandedStrip& strip, std::span<const NeuronId
         std::uint64_t{strip.stream} << 48U | (neuron - strip.sources.first) * delays;
     for (std::uint32_t first = 0; first < delays; first += kAtOnce) {
       std::uint64_t filled = 0;
-#pragma GCC unroll 8
-      for (std::uint32_t lane = 0; lane < kAtOnce; lane += hn::MaxLanes(tag)) {
+      const std::uint32_t count = std::min(delays - first, kAtOnce);
+      for (std::uint32_t lane = 0; lane < count; lane += hn::MaxLanes(tag)) {
         const Entry* some = entries + first + lane;
         std::uint64_t bits = 0;
         hn::StoreMaskBits(tag, hn::LoadU(tag, some) != hn::LoadU(tag, some + 1),
                           reinterpret_cast<std::uint8_t*>(&bits));
         filled |= bits << lane;
       }
-      filled &= UINT64_MAX >> (kAtOnce - std::min(delays - first, kAtOnce));
+      filled &= UINT64_MAX >> (kAtOnce - count);
       for (; filled != 0; filled &= filled - 1) {
         const std::size_t later = first + std::countr_zero(filled);
         const std::uint64_t size = static_cast<Entry>(entries[later + 1] - entries[later]);
@@ -95,6 +95,7 @@ template <std::uint32_t kShort>
 HWY_NOINLINE std::uint64_t sum_waiting(WaitingSynapses& waiting, std::uint32_t step, const StripSums& to) {
   const Subrows like{*waiting.bundle, waiting.strip, {}, {}, waiting.shift};
   const WaitingSynapses::Stream* streams = waiting.streams.data();
+  const bool wide_aes = uses_wide_aes();
   Batch batch;
   std::size_t filled = 0;
   std::uint64_t total = 0;
@@ -106,8 +107,7 @@ HWY_NOINLINE std::uint64_t sum_waiting(WaitingSynapses& waiting, std::uint32_t s
     for (const std::uint64_t subrow : waiting.subrows.pop(step)) {
       const auto& [key, strip] = streams[subrow >> 48U];
       const std::uint32_t size = static_cast<std::uint16_t>(subrow >> 32U);
-      Generator generator(key, {0, 0, strip, 0});
-      generator.template fill_start<kShort>(subrow, batch.words + filled);
+      Generator::fill_once<kShort>(key, strip, subrow, wide_aes, batch.words + filled);
       filled += std::min(size, kShort);
       for (std::uint32_t done = kShort; HWY_UNLIKELY(done < size); done += kPiece) {
         if (filled >= kBatch / 2) flush();
@@ -130,8 +130,8 @@ HWY_NOINLINE std::uint64_t sum_waiting(WaitingSynapses& waiting, std::uint32_t s
 }
 
 std::uint64_t sum_due(WaitingSynapses& waiting, Step step, const StripSums& to) {
-  const auto kernel = waiting.usual_subrow <= 20   ? sum_waiting<16>
-                      : waiting.usual_subrow <= 44 ? sum_waiting<32>
+  const auto kernel = waiting.usual_subrow <= 24   ? sum_waiting<16>
+                      : waiting.usual_subrow <= 56 ? sum_waiting<32>
                                                    : sum_waiting<64>;
   return kernel(waiting, step, to);
 }

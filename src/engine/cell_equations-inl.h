@@ -76,14 +76,21 @@ HWY_INLINE Floats decayed(Floats value, Floats share) {
   return kFine ? value - value * share : value * share;
 }
 
-// The potential of a current-based cell after a step. A fine step's small changes are summed first, so that
+// Settles a current-based cell after a step. A fine step's small changes are summed first, so that
 // the large value is rounded only once.
 template <bool kFine, class Terms>
-HWY_INLINE Floats leaked(const Neurons& n, Floats synaptic, const Terms& term) {
+HWY_INLINE Mask leak_and_settle(Neurons& n, Floats synaptic, const Terms& term) {
   const Floats leak = n.v * term(Term::kLeak);
   const Floats injected = n.current * term(Term::kGain);
   const Floats next = kFine ? n.v + (injected - leak + synaptic) : leak + injected + synaptic;
-  return short_of_threshold(n.v, next, injected + synaptic, term);
+  const Mask held = is_held(n.v);
+  const Mask crosses = hn::AndNot(held, next >= term(Term::kThreshold));
+  // In so short a step, few vectors have a spike.
+  if (kFine && HWY_LIKELY(hn::AllFalse(kFloat, crosses))) {
+    n.v = hn::IfThenElse(held, counted_down(n.v, term(Term::kReset)), next);
+    return crosses;
+  }
+  return settle(n, short_of_threshold(n.v, next, injected + synaptic, term), term);
 }
 
 struct Exponential {
@@ -114,23 +121,25 @@ struct Alpha {
 
 template <class Synapses, bool kFine>
 struct CurrentBased {
+  static constexpr bool kFiresSeldom = kFine;
   static constexpr int kSubsteps = 0;
 
   template <class Terms>
   static HWY_INLINE Mask finish(Neurons& n, const Terms& term) {
     const Effects effects = Synapses::template step<kFine>(n, term);
-    return settle(n, leaked<kFine>(n, effects.excitation - effects.inhibition, term), term);
+    return leak_and_settle<kFine>(n, effects.excitation - effects.inhibition, term);
   }
 };
 
 template <bool kFine>
 struct CurrDelta {
+  static constexpr bool kFiresSeldom = kFine;
   static constexpr int kSubsteps = 0;
 
   template <class Terms>
   static HWY_INLINE Mask finish(Neurons& n, const Terms& term) {
     const Floats jump = take_jump(n);
-    return settle(n, leaked<kFine>(n, jump, term), term);
+    return leak_and_settle<kFine>(n, jump, term);
   }
 };
 

@@ -202,7 +202,9 @@ HWY_NOINLINE NeuronId* advance_range(const CellGroup& group, NeuronRange slots, 
       cells.prefetch_ahead(slot);
       const Mask spikes = lanes.within(Equations::finish(n, cells.terms(Adjacent{slot})));
       cells.store(n, slot, lanes);
-      fired = append_lanes(spikes, slot + slot_to_neuron, fired);
+      constexpr bool kSeldom = requires { requires Equations::kFiresSeldom; };
+      fired = kSeldom ? append_fired(spikes, slot + slot_to_neuron, fired)
+                      : append_lanes(spikes, slot + slot_to_neuron, fired);
     });
     return fired;
   }

@@ -21,7 +21,6 @@ namespace myelin::engine::HWY_NAMESPACE {
 class Generator {
  public:
   HWY_INLINE Generator(const Key& key, const Quad& base) {
-    alignas(64) static constexpr std::uint32_t kSteps[16] = {0, 0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 3, 0, 0, 0};
     base_ =
         only<0>(base[0]) + only<1>(base[1]) + only<2>(base[2]) + only<3>(base[3]) + hn::Load(kWord, kSteps);
 #pragma GCC unroll 6
@@ -59,7 +58,23 @@ class Generator {
     return rounds(hn::AndNot(only<0>(~0U), base_) ^ keys_[0] ^ flipped);
   }
 
+  // The same with a base of {0, 0, third, 0}, for a key that is used once and so is not worth registers.
+  template <std::uint32_t kCount>
+  static HWY_INLINE void fill_once(const Key& key, std::uint32_t third, std::uint32_t sequence, bool wide,
+                                   std::uint32_t* words) {
+    const auto key_of = [&](std::size_t round)
+                            MYELIN_INLINE { return hn::LoadDup128(kWord, key.round_key(round).data()); };
+    const Words start = key_of(0) ^ only<1>(sequence) ^ only<2>(third);
+#pragma GCC unroll 16
+    for (std::uint32_t first = 0; first < kCount; first += kWidth) {
+      const Words counters = hn::Load(kWord, kSteps) + only<0>(first / 4);
+      hn::StoreU(rounds(start ^ counters, key_of, wide), kWord, words + first);
+    }
+  }
+
  private:
+  alignas(64) static constexpr std::uint32_t kSteps[16] = {0, 0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 3, 0, 0, 0};
+
   template <int kPlace>
   static HWY_INLINE Words only(std::uint32_t value) {
     alignas(16) static constexpr Quad kMask = {kPlace == 0 ? ~0U : 0, kPlace == 1 ? ~0U : 0,
@@ -77,30 +92,36 @@ class Generator {
   }
 
   HWY_INLINE Words rounds(Words state) const {
+    return rounds(
+        state, [this](std::size_t round) MYELIN_INLINE -> const Words& { return keys_[round]; }, wide_);
+  }
+
+  template <class KeyOf>
+  static HWY_INLINE Words rounds(Words state, const KeyOf& key_of, [[maybe_unused]] bool wide) {
 #if HWY_TARGET == HWY_AVX3_DL || HWY_TARGET == HWY_AVX2
     // Highway has no target for AVX2 with wide AES, which most such processors have.
-    if (HWY_TARGET == HWY_AVX3_DL || HWY_LIKELY(wide_)) {
+    if (HWY_TARGET == HWY_AVX3_DL || HWY_LIKELY(wide)) {
 #pragma GCC unroll 4
       for (std::size_t round = 1; round < kRounds; ++round)
-        asm("vaesenc %1, %0, %0" : "+v"(state.raw) : "vm"(keys_[round].raw));
-      asm("vaesenclast %1, %0, %0" : "+v"(state.raw) : "vm"(keys_[kRounds].raw));
+        asm("vaesenc %1, %0, %0" : "+v"(state.raw) : "vm"(key_of(round).raw));
+      asm("vaesenclast %1, %0, %0" : "+v"(state.raw) : "vm"(key_of(kRounds).raw));
       return state;
     }
 #endif
-    return by_quads(kWord, state);
+    return by_quads(kWord, state, key_of);
   }
 
-  template <class Tag>
-  HWY_INLINE hn::Vec<Tag> by_quads(Tag tag, hn::Vec<Tag> state) const {
+  template <class Tag, class KeyOf>
+  static HWY_INLINE hn::Vec<Tag> by_quads(Tag tag, hn::Vec<Tag> state, const KeyOf& key_of) {
     if constexpr (hn::MaxLanes(Tag()) > 4) {
       const hn::Half<Tag> half;
-      return hn::Combine(tag, by_quads(half, hn::UpperHalf(half, state)),
-                         by_quads(half, hn::LowerHalf(half, state)));
+      return hn::Combine(tag, by_quads(half, hn::UpperHalf(half, state), key_of),
+                         by_quads(half, hn::LowerHalf(half, state), key_of));
     } else {
 #pragma GCC unroll 4
       for (std::size_t round = 1; round < kRounds; ++round)
-        state.raw = _mm_aesenc_si128(state.raw, first_quad(keys_[round]));
-      return {_mm_aesenclast_si128(state.raw, first_quad(keys_[kRounds]))};
+        state.raw = _mm_aesenc_si128(state.raw, first_quad(key_of(round)));
+      return {_mm_aesenclast_si128(state.raw, first_quad(key_of(kRounds)))};
     }
   }
 
@@ -136,6 +157,12 @@ class Generator {
   template <std::uint32_t kCount>
   void fill_start(std::uint32_t sequence, std::uint32_t* words) const {
     fill(0, sequence, words, kCount);
+  }
+
+  template <std::uint32_t kCount>
+  static void fill_once(const Key& key, std::uint32_t third, std::uint32_t sequence, bool /*wide*/,
+                        std::uint32_t* words) {
+    Generator(key, {0, 0, third, 0}).fill(0, sequence, words, kCount);
   }
 
  private:
