@@ -113,12 +113,12 @@ nlohmann::ordered_json json_of(const Row& row) {
 
 void print_row(const Row& row) {
   fmt::print("{}  {:<10}", layout::run_folder(row.run), state_of(row));
-  fmt::print("  {:>16}  {:>10.1f} MB  {}\n", row.live ? "" : fmt::format("{} ticks", row.ticks),
-             static_cast<double>(row.bytes) / 1e6,
-             row.keeps_cluster() ? "`myelin verify` tells of its copies" : row.assessment.verdict());
-  if (row.label.started.empty()) return;
-  fmt::print("{:18}{}{}{}\n", "", describe(row.label), row.nodes.empty() ? "" : " on ",
-             fmt::join(row.nodes, ", "));
+  fmt::print("  {:>16}  {:>10.1f} MB  ", row.live ? "" : fmt::format("{} ticks", row.ticks),
+             static_cast<double>(row.bytes) / 1e6);
+  if (!row.label.started.empty())
+    fmt::print("{}{}{}: ", describe(row.label), row.nodes.empty() ? "" : " on ", fmt::join(row.nodes, ", "));
+  if (row.queued()) return fmt::print("it has not begun\n");
+  fmt::print("{}\n", row.keeps_cluster() ? "`myelin verify` tells of its copies" : row.assessment.verdict());
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ void InspectionServer::receive(Peer client, RunId run, const msg::Inspect& reque
   if (is_sending_much(host_, client) || !served_.insert(client).second) {
     msg::Inspection pending{.request = request, .at_work = true};
     // A disk that hangs at other work may still get on with this.
-    if (host_.disk_overdue(DiskLane::kArchive) > 0) pending.problems.emplace_back(msg::kHungDisk);
+    if (host_.disk_overdue(jobs_.lane_for(run)) > 0) pending.problems.emplace_back(msg::kHungDisk);
     return host_.send(client, Channel::kUrgent, encode_envelope({run, std::move(pending)}));
   }
   if (!request.of_logs()) return answer(client, run, request, std::nullopt);
@@ -23,8 +23,8 @@ void InspectionServer::receive(Peer client, RunId run, const msg::Inspect& reque
 // One file in each job, since a module that learns stops when its pages wait on this lane.
 void InspectionServer::scrub(Peer client, RunId run, const msg::Inspect& request,
                              std::shared_ptr<std::optional<archive::Scrub>> state) {
-  lifeline_.on_disk(
-      host_, DiskLane::kArchive,
+  jobs_.on_disk(
+      run,
       [run, state](Files& files) {
         if (!*state) *state = archive::begin_scrub(files, run, false);
         return (*state)->check_next(files);
@@ -38,8 +38,8 @@ void InspectionServer::scrub(Peer client, RunId run, const msg::Inspect& request
 
 void InspectionServer::answer(Peer client, RunId run, const msg::Inspect& request,
                               std::optional<std::vector<archive::RepairUnit>> suspects) {
-  lifeline_.on_disk(
-      host_, DiskLane::kArchive,
+  jobs_.on_disk(
+      run,
       [run, request, suspects = std::move(suspects)](Files& files) {
         return archive::inspect_disk(files, run, request, suspects);
       },

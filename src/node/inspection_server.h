@@ -3,7 +3,7 @@
 #include <set>
 
 #include "archive/disk_scan.h"
-#include "platform/lifeline.h"
+#include "node/reader_jobs.h"
 #include "protocol/inspection.h"
 
 namespace myelin {
@@ -14,7 +14,8 @@ class InspectionServer {
   // It gets every answer too, to have the damage in it repaired.
   using Findings = std::function<void(RunId, const msg::Inspection&)>;
 
-  InspectionServer(Host& host, Findings findings) : host_(host), findings_(std::move(findings)) {}
+  InspectionServer(Host& host, ReaderJobs& jobs, Findings findings)
+      : host_(host), jobs_(jobs), findings_(std::move(findings)) {}
 
   // Throws DecodeError.
   void receive(Peer client, RunId run, const msg::Inspect& request);
@@ -26,9 +27,9 @@ class InspectionServer {
               std::optional<std::vector<archive::RepairUnit>> suspects);
 
   Host& host_;
+  ReaderJobs& jobs_;
   Findings findings_;
   std::set<Peer> served_;  // a client asks again until it is answered, and gets one job at a time
-  Lifeline lifeline_;
 };
 
 }  // namespace myelin

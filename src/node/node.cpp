@@ -65,7 +65,7 @@ class NodeActor final : public Node {
     const Nanos wake = std::min({current_.poll(), surveyor_.poll(), stored_.poll(), large_.poll()});
     availability_.poll();
     const archive::Service::Stage stage{progress() != nullptr ? progress()->entries : 0, settled()};
-    return std::min(wake, archive_.poll(current_.open(), stage));
+    return std::min({wake, archive_.poll(current_.open(), stage), reader_jobs_.poll(paced_run())});
   }
 
   const Progress* progress() const override {
@@ -76,6 +76,11 @@ class NodeActor final : public Node {
   }
 
  private:
+  RunId paced_run() const {
+    const Participant* own = current_.participant();
+    return own != nullptr && own->in_progress() && own->blueprint()->options.paced ? own->id() : 0;
+  }
+
   bool is_past(RunId run) { return run != 0 && current_.in(run) == nullptr && !current_.joining(); }
 
   // A command repeats these, and learns from the status why they get no answer. It may go on without this
@@ -134,7 +139,8 @@ class NodeActor final : public Node {
   Host& host_;
   NodeIdentity identity_;
   LargeMessages large_{host_};
-  StoredRuns stored_{host_};
+  ReaderJobs reader_jobs_{host_};
+  StoredRuns stored_{host_, reader_jobs_};
   CurrentRun current_{host_, identity_, stored_};
   archive::Service archive_{host_,
                             identity_.id,
@@ -142,7 +148,7 @@ class NodeActor final : public Node {
                             {.leave = [this](RunId run) { current_.abandon(run); },
                              .repaired = [this](RunId run) { current_.note_repair(run); }}};
   Availability availability_{host_, identity_, current_, archive_};
-  InspectionServer inspections_{host_, std::bind_front(&NodeActor::repair, this)};
+  InspectionServer inspections_{host_, reader_jobs_, std::bind_front(&NodeActor::repair, this)};
   Surveyor surveyor_{host_, identity_.id, identity_.names, identity_.threads};
   std::optional<RunId> called_off_;  // by the last `stop`
   Nanos called_off_at_ = 0;

@@ -52,29 +52,19 @@ const StoredRun* StoredRuns::Cache::open(Files& files, RunId run, std::int64_t a
   return entries.emplace_front(Entry{run, adopted, version, bytes, std::move(stored)}).stored.get();
 }
 
-void StoredRuns::forget() { cache_ = std::make_shared<Cache>(); }
-
-void StoredRuns::answer(Peer client, RunId run, std::int64_t adopted,
-                        std::function<std::optional<Message>(const StoredRun*)> make,
-                        std::function<void()> done) {
-  lifeline_.on_disk(
-      host_, DiskLane::kArchive,
-      [cache = cache_, run, adopted, make = std::move(make)](Files& files) {
-        auto message = make(cache->open(files, run, adopted));
-        return message ? encode_envelope({run, std::move(*message)}) : Bytes{};
-      },
-      [this, client, done = std::move(done)](Bytes message, const std::string& /*error*/) {
-        done();
-        if (!message.empty()) host_.send(client, Channel::kBulk, std::move(message));
-      });
+void StoredRuns::forget() {
+  cache_ = std::make_shared<Cache>();
+  upkeep_cache_ = std::make_shared<Cache>();
 }
 
-void StoredRuns::describe(Peer client, RunId run, const msg::StatusRequest& request, msg::Status status) {
+void StoredRuns::describe(Peer client, RunId run, const msg::StatusRequest& request, msg::Status own) {
   // Clients ask again.
   constexpr std::size_t kMostAtOnce = 128;
   if (describing_ >= kMostAtOnce) return;
   ++describing_;
-  auto make = [request, status = std::move(status)](const StoredRun* stored) mutable {
+  auto make = [cache = cache_, run, request, own = std::move(own)](Files& files) {
+    const StoredRun* stored = cache->open(files, run, request.adopted);
+    msg::Status status = own;
     status.replica = stored == nullptr ? ReplicaState{ReplicaState::Log::kNone} : stored->replica(0);
     if (stored != nullptr) {
       if (const Setup& setup = stored->setup(); request.lacks_roster_of(setup))
@@ -84,9 +74,13 @@ void StoredRuns::describe(Peer client, RunId run, const msg::StatusRequest& requ
       status.placement = stored->placement();
       status.members = stored->members();
     }
-    return std::optional<Message>(std::move(status));
+    return encode_envelope({run, std::move(status)});
   };
-  answer(client, run, request.adopted, std::move(make), [this] { --describing_; });
+  lifeline_.on_disk(host_, DiskLane::kArchive, std::move(make),
+                    [this, client](Bytes message, const std::string& /*error*/) {
+                      --describing_;
+                      if (!message.empty()) host_.send(client, Channel::kBulk, std::move(message));
+                    });
 }
 
 void StoredRuns::read(Peer client, RunId run, const msg::Read& read) {
@@ -101,13 +95,15 @@ void StoredRuns::read(Peer client, RunId run, const msg::Read& read) {
 void StoredRuns::answer_next(Peer client, Reader& reader) {
   const auto& [run, read] = reader.waiting.front();
   reader.on_disk = true;
-  answer(
-      client, run, read.adopted,
-      [read](const StoredRun* stored) -> std::optional<Message> {
-        if (stored == nullptr) return std::nullopt;
-        return stored->read(0, read, kAnswerBytesOverNetwork);
+  jobs_.on_disk(
+      run,
+      [cache = jobs_.lane_for(run) == DiskLane::kUpkeep ? upkeep_cache_ : cache_, run, read](Files& files) {
+        const StoredRun* stored = cache->open(files, run, read.adopted);
+        return stored == nullptr ? Bytes()
+                                 : encode_envelope({run, stored->read(0, read, kAnswerBytesOverNetwork)});
       },
-      [this, client] {
+      [this, client](Bytes message, const std::string& /*error*/) {
+        if (!message.empty()) host_.send(client, Channel::kBulk, std::move(message));
         const auto found = readers_.find(client);
         if (found == readers_.end()) return;
         found->second.on_disk = false;

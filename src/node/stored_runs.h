@@ -5,7 +5,7 @@
 #include <map>
 
 #include "control/stored_run.h"
-#include "platform/lifeline.h"
+#include "node/reader_jobs.h"
 
 namespace myelin {
 
@@ -13,7 +13,7 @@ namespace myelin {
 // memory.
 class StoredRuns {
  public:
-  explicit StoredRuns(Host& host) : host_(host) {}
+  StoredRuns(Host& host, ReaderJobs& jobs) : host_(host), jobs_(jobs) {}
 
   // `status` says who this node is.
   void describe(Peer client, RunId run, const msg::StatusRequest& request, msg::Status status);
@@ -26,7 +26,7 @@ class StoredRuns {
   Nanos poll();
 
  private:
-  // Used only on the archive's disk lane.
+  // Each is used on one disk lane only.
   struct Cache {
     struct Entry {
       RunId run = 0;
@@ -45,12 +45,12 @@ class StoredRuns {
     bool on_disk = false;  // the first of them
   };
 
-  void answer(Peer client, RunId run, std::int64_t adopted,
-              std::function<std::optional<Message>(const StoredRun*)> make, std::function<void()> done);
   void answer_next(Peer client, Reader& reader);
 
   Host& host_;
+  ReaderJobs& jobs_;
   std::shared_ptr<Cache> cache_ = std::make_shared<Cache>();
+  std::shared_ptr<Cache> upkeep_cache_ = std::make_shared<Cache>();
   std::size_t describing_ = 0;
   std::map<Peer, Reader> readers_;
   Lifeline lifeline_;

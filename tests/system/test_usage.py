@@ -38,7 +38,7 @@ def test_help_and_version_are_data(myelin):
         (f"--ticks 9 --first-tick {2**42}", "cannot go past"),
         ("--ticks 9 --rover", "range"),
         ("--ticks 9 --cluster missing.toml", "missing.toml"),
-        ("--ticks 9 --cluster model.toml --nodes 4", "excludes"),
+        ("--ticks 9 --nodes 257", "--nodes must be"),
         ("--ticks 9 --fast", "--fast"),
     ],
 )

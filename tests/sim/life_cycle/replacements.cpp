@@ -1,6 +1,8 @@
 // Machines that are added and drained while no node restarts.
+#include "client/connection.h"
 #include "launch/added_nodes.h"
 #include "launch/drain.h"
+#include "sim/cluster/violation.h"
 #include "sim/life_cycle/run_life.h"
 
 namespace myelin::sim {
@@ -23,6 +25,44 @@ void RunLife::drain(NodeId machine) {
   note("a drained machine is removed", name);
   site_.remove_without_restarts(machine);
   cluster_up();
+}
+
+// With no fault beside it, that costs no tick its time and no sample its deadline.
+void RunLife::replace_all_undisturbed() {
+  const Path& folder = folders_.front();
+  const auto surely = [&](const std::function<void()>& command) {
+    const Exit exit = terminal_.run(command, {.kill = 120 * kSecond});
+    require(exit.done(), "an undisturbed replacement fails: {}", exit.complaint);
+  };
+  Progress progress;
+  const auto look = [&] {
+    world_.run_for(500 * kMillisecond);
+    surely([&] { progress = connect(folder).progress(); });
+    return progress.totals;
+  };
+  end_ += 200'000;
+  resume(folder, {.kill = 3 * kSecond});
+  std::optional<RunFolder> opened;
+  surely([&] { opened = RunFolder::open(folder); });
+  start_follower(*opened);
+  const Totals before = look();
+  for (const NodeId machine : std::vector(site_.listed())) {
+    site_.add_without_restarts();
+    cluster_up();
+    surely([&] { drain_node(read_cluster_file(home_ / "cluster.toml"), Site::name_of(machine)); });
+    site_.remove_without_restarts(machine);
+  }
+  cluster_up();
+  const Totals replaced = look();
+  const Totals after = look();
+  note("every machine is replaced");
+  require(after.overrun_ticks == before.overrun_ticks && after.inputs_late == before.inputs_late,
+          "replacing the machines makes {} ticks and {} samples late",
+          after.overrun_ticks - before.overrun_ticks, after.inputs_late - before.inputs_late);
+  require(!follower_->done() && (progress.sealed.empty() || after.inputs_accepted > replaced.inputs_accepted),
+          "a client does not follow the run onto added machines");
+  stop(folder, {.kill = 120 * kSecond});
+  end_ = given_.saved();
 }
 
 void RunLife::replace_machines() {

@@ -79,6 +79,7 @@ void RunLife::print_changed_logs() {
 
 void RunLife::live() {
   begin();
+  if (replaces_machines_ && !has_zones_ && random().chance(0.3)) replace_all_undisturbed();
   for (auto steps = random().between(4, 20); steps > 0; --steps) {
     tend_follower();
     if (has_zones_ && random().chance(0.3)) random().chance(0.5) ? turn_zone_off() : lose_zone();

@@ -73,6 +73,7 @@ class RunLife {
 
   // replacements.cpp
   void replace_machines();
+  void replace_all_undisturbed();
   void cluster_up();
   void drain(NodeId machine);
 
