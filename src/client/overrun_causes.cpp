@@ -37,7 +37,8 @@ void OverrunCauses::add(const Entry& entry) {
     const std::size_t count = cause.kind == CauseKind::kFeed ? feeds_.size() : setup_.model.part_count();
     MYELIN_WELL_FORMED(cause.kind <= CauseKind::kGap && cause.index < count &&
                        cause.node < setup_.nodes.size());
-    blamed_[cause] += ticks;
+    const bool of_node = cause.kind == CauseKind::kCompute || cause.kind == CauseKind::kStall;
+    (of_node ? unjudged_[cause.node] : blamed_)[cause] += ticks;
   }
   for (const auto& [links, ticks] : save->loops) {
     MYELIN_WELL_FORMED(!links.empty() && std::ranges::max(links) < wiring_.links.size());
@@ -45,13 +46,23 @@ void OverrunCauses::add(const Entry& entry) {
   }
   for (const NodeUsage& usage : save->usage) {
     if (usage.round_trip > 0) round_trips_.add(usage.round_trip);
+    MYELIN_WELL_FORMED(usage.node < setup_.nodes.size());
+    overloads_.add(usage, save->to);
+    judge(std::exchange(unjudged_[usage.node], {}), blamed_);
   }
+}
+
+void OverrunCauses::judge(const Blames& of_node, Blames& all) const {
+  for (const auto& [cause, ticks] : of_node)
+    all[overloads_.explains(cause) ? OverrunCause{CauseKind::kOverload, 0, cause.node} : cause] += ticks;
 }
 
 void OverrunCauses::describe(Json& report) const {
   const auto each = [&](const auto& key) { return describe(key); };
   report["round_trip_ms"] = round_trips_.summary();
-  report["overrun_causes"] = most_ticks(blamed_, each);
+  Blames blamed = blamed_;
+  for (const auto& [node, blames] : unjudged_) judge(blames, blamed);
+  report["overrun_causes"] = most_ticks(blamed, each);
   report["late_loops"] = most_ticks(loops_, each);
 }
 
@@ -62,6 +73,8 @@ Json OverrunCauses::describe(const OverrunCause& cause) const {
       return {{"cause", "slow_module"}, {"module", name(cause.index)}, {"node", node}};
     case CauseKind::kStall:
       return {{"cause", "stalled_node"}, {"node", node}};
+    case CauseKind::kOverload:
+      return {{"cause", "overloaded_node"}, {"node", node}};
     case CauseKind::kGap:
       return {{"cause", "stopped_module"}, {"module", name(cause.index)}};
     case CauseKind::kUnknown:

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/histogram.h"
-#include "protocol/entries.h"
+#include "client/node_overloads.h"
 
 namespace myelin {
 
@@ -19,6 +19,9 @@ class OverrunCauses {
   void describe(nlohmann::ordered_json& report) const;
 
  private:
+  using Blames = std::map<OverrunCause, std::int64_t>;
+
+  void judge(const Blames& of_node, Blames& all) const;
   nlohmann::ordered_json describe(const OverrunCause& cause) const;
   nlohmann::ordered_json describe(const std::vector<LinkId>& loop) const;
   const std::string& name(ModuleId module) const { return setup_.model.module_of(module).name; }
@@ -26,7 +29,9 @@ class OverrunCauses {
   const Setup& setup_;
   Wiring wiring_;
   Feeds feeds_;
-  std::map<OverrunCause, std::int64_t> blamed_;
+  NodeOverloads overloads_{setup_};
+  Blames blamed_;
+  std::map<NodeId, Blames> unjudged_;  // until the node's next usage shows whether it had too much to do
   std::map<std::vector<LinkId>, std::int64_t> loops_;
   Histogram round_trips_;
 };

@@ -9,6 +9,7 @@
 #include "client/diagnosis.h"
 #include "client/given_up.h"
 #include "client/node_data.h"
+#include "client/node_overloads.h"
 #include "client/record_check.h"
 #include "client/session.h"
 #include "client/steady_look.h"
@@ -202,15 +203,13 @@ void add_diagnosis(const Setup& setup, const ClusterView& cluster, Nanos now, Js
   const std::vector<ModuleHealth> modules = diagnose(setup, cluster.health(), progress.saved);
   set_zone_risks(diagnose_zones(setup, cluster.health(), progress, cluster.members()), status);
   const bool running = status["phase"] == "running";
+  if (running) {
+    for (std::string& line :
+         describe_lacking_copies(setup, cluster.health(), modules, cluster.progress().end))
+      status["degraded"].push_back(std::move(line));
+  }
   for (ModuleId module = 0; module < modules.size(); ++module) {
-    const ModuleHealth& health = modules[module];
-    if (running && health.computed < cluster.progress().end &&
-        std::cmp_less(health.computing, setup.options.copies)) {
-      status["degraded"].push_back(fmt::format("module {} has {} of {} computing copies",
-                                               setup.model.part_name(module), health.computing,
-                                               setup.options.copies));
-    }
-    for (const ThinRange& range : health.thin) {
+    for (const ThinRange& range : modules[module].thin) {
       add_short_range(setup.model.module_of(module).name, range.from, range.to, range.copies, status);
     }
   }

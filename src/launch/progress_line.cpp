@@ -15,6 +15,7 @@ namespace {
 constexpr Nanos kTerminalPeriod = 200 * kMillisecond;
 constexpr Nanos kLinePeriod = 3 * kSecond;
 constexpr Nanos kRateWindow = kSecond;
+constexpr const char* kAwaitsLog = "waiting for the input log";
 
 std::string abbreviated(double count) {
   if (count >= 1e6) return fmt::format("{:.1f}M", count / 1e6);
@@ -49,8 +50,7 @@ bool members_have_a_leader(const ClusterView& cluster) {
 std::string trouble(const ClusterView& cluster, const Setup& setup) {
   std::vector<std::string> parts;
   // Disks that are full together leave no leader to tell of it.
-  if (cluster.leader() == kNoNode && !members_have_a_leader(cluster))
-    parts.emplace_back("waiting for the input log");
+  if (cluster.leader() == kNoNode && !members_have_a_leader(cluster)) parts.emplace_back(kAwaitsLog);
   for (NodeId node = 0; node < setup.nodes.size(); ++node) {
     const NodeView& view = cluster.nodes()[node];
     std::string cause = cluster.health().empty() ? "" : cluster.health()[node].trouble;
@@ -61,6 +61,11 @@ std::string trouble(const ClusterView& cluster, const Setup& setup) {
       parts.push_back(setup.nodes[node].name + " " + cause);
   }
   return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+void update_trouble(std::string& shown, const ClusterView& cluster, const Setup& setup) {
+  if (!cluster.health().empty() || cluster.leader() == kNoNode || shown.starts_with(kAwaitsLog))
+    shown = trouble(cluster, setup);
 }
 
 std::string summary(const Progress& progress, const Setup& setup) {

@@ -8,6 +8,8 @@ namespace myelin {
 
 // What is wrong with the run at the moment, such as "n2 silent". Empty if nothing is.
 std::string trouble(const ClusterView& cluster, const Setup& setup);
+// The same over time. Only a survey tells of the nodes' health, so what it found stands until the next.
+void update_trouble(std::string& shown, const ClusterView& cluster, const Setup& setup);
 
 // One line on a run that is complete.
 std::string summary(const Progress& progress, const Setup& setup);

@@ -427,8 +427,7 @@ void Supervisor::report() {
       stranded_ = stranded_module(view, setup_);
       lacks_state_ = lacks_a_state(view, setup_);
     }
-    if (!view.health().empty() || view.leader() == kNoNode)
-      trouble_ = trouble(view, view.setup_with_all_nodes());
+    update_trouble(trouble_, view, view.setup_with_all_nodes());
     view.survey(!under_way_ || now >= next_survey_);
     given_up = describe_given_up(view);
   });

@@ -36,11 +36,12 @@ inline std::int32_t notable_lateness_us(const RunOptions& options) {
 // Where time was lost.
 struct OverrunCause {
   enum class Kind : std::uint8_t {
-    kUnknown,  // the ticks before are not known
-    kCompute,  // a module's ticks took over 1 ms each
-    kStall,    // a node was paused, or starved of processor time
-    kFeed,     // a frame came late, though its sender had finished
-    kGap,      // nobody was computing a module
+    kUnknown,   // the ticks before are not known
+    kCompute,   // a module's ticks took over 1 ms each
+    kStall,     // a node was paused, or starved of processor time
+    kFeed,      // a frame came late, though its sender had finished
+    kGap,       // nobody was computing a module
+    kOverload,  // a node had too many modules. It is not logged, since only readers find it
   };
   Kind kind = Kind::kUnknown;
   std::uint32_t index = 0;  // the module, or the feed

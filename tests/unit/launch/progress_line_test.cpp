@@ -18,5 +18,14 @@ TEST_F(ProgressLineTest, DoesNotWaitForALogWhoseLeaderOnlyTheCommandCannotReach)
   EXPECT_EQ(trouble(client.cluster(), *setup), "n2 does not answer");
 }
 
+TEST_F(ProgressLineTest, StopsWaitingForTheLogBeforeTheNextSurvey) {
+  std::string shown;
+  update_trouble(shown, client.cluster(), *setup);
+  EXPECT_THAT(shown, ::testing::StartsWith("waiting for the input log"));
+  announce(64);
+  update_trouble(shown, client.cluster(), *setup);
+  EXPECT_EQ(shown, "");
+}
+
 }  // namespace
 }  // namespace myelin
