@@ -159,6 +159,7 @@ void Coordinator::poll(Tick stepping) {
     leads() ? detector_.review() : detector_.review_as_noted(ledger_);
   }
   bulletins_.poll();
+  watch_seats();
   if (!leads()) {
     published_.reset();
     loss_since_ = kNever;
@@ -170,6 +171,17 @@ void Coordinator::poll(Tick stepping) {
   if (!deciding_ && (reported_ || review_due)) decide(next_phase());
   if (!deciding_ && review_due) review();
   if (!deciding_ && leads() && std::exchange(reported_, false)) decide(next_saved_mark());
+}
+
+void Coordinator::watch_seats() {
+  seats_.see_members(log_.members(), context_.now);
+  const bool sensing =
+      context_.run->options.paced && !context_.run->model.sensors.empty() && context_.running();
+  if (!leads() || !sensing) return seats_.forget_votes();
+  for (const NodeId member : log_.members()) {
+    if (member != context_.self)
+      seats_.see_vote(member, log_.synced_by(member), ledger_.progress().entries, context_.now);
+  }
 }
 
 void Coordinator::ask_for_lead() {
@@ -315,7 +327,8 @@ void Coordinator::review() {
   if (detector_.swamped() || awaits_members()) return;
   // Members first: with only two, every commit waits for the slower disk.
   if (log_.reinstate_member()) return;
-  const auto change = repair_members(context_, detector_);
+  auto change = repair_members(context_, detector_);
+  if (!change) change = unseat(context_, detector_, seats_, seats_.stalling(context_.now));
   if (change && log_.replace_member(change->out, change->in)) return;
   if (membership_.move_seat()) return;
   if (entry::Place homes = rehome_from_draining(context_, detector_); !homes.moves.empty())

@@ -7,6 +7,7 @@
 #include "control/overrun_tracer.h"
 #include "control/rebalancer.h"
 #include "control/returned_steps.h"
+#include "control/seat_watch.h"
 
 namespace myelin {
 
@@ -49,6 +50,7 @@ class Coordinator {
 
   void saved(const entry::Save& save);
   void ask_for_lead();
+  void watch_seats();
   void decide(const Entry& entry);
   Entry next_phase();
   Entry next_saved_mark();
@@ -66,6 +68,7 @@ class Coordinator {
   BulletinSender bulletins_;
   OverrunTracer tracer_{*context_.run};
   LogSpread log_spread_;
+  SeatWatch seats_;
   ReturnedSteps steps_{context_, ledger_.progress()};
 
   std::uint64_t leadership_ = 0;

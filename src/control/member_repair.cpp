@@ -40,6 +40,12 @@ bool still_votes(const FailureDetector& detector, NodeId member) {
   return detector.up(member) && detector.report(member)->trouble.empty() && detector.report(member)->voting;
 }
 
+bool have_whole_log(const FailureDetector& detector, const std::vector<NodeId>& members) {
+  return std::ranges::all_of(members, [&](NodeId member) {
+    return still_votes(detector, member) && detector.report(member)->log_gap == 0;
+  });
+}
+
 }  // namespace
 
 std::optional<MemberChange> repair_members(const RunContext& context, const FailureDetector& detector) {
@@ -62,18 +68,37 @@ std::optional<MemberChange> repair_members(const RunContext& context, const Fail
     };
     if (const auto change = replace(out, on_a_third_machine)) return change;
   }
-  const auto has_whole_log = [&](NodeId member) {
-    return still_votes(detector, member) && detector.report(member)->log_gap == 0;
-  };
   for (const NodeId out : followers) {
     const std::vector<NodeId> staying = members_but(context, out);
-    if (domains.lost_with(out, staying) == 0 || !std::ranges::all_of(staying, has_whole_log)) continue;
+    if (domains.lost_with(out, staying) == 0 || !have_whole_log(detector, staying)) continue;
     const auto in_an_empty_zone = [&](NodeId node) {
       return detector.steady(node) && !detector.missed(node) && domains.lost_with(node, staying) == 0;
     };
     if (const auto change = replace(out, in_an_empty_zone)) return change;
   }
   return std::nullopt;
+}
+
+std::optional<MemberChange> unseat(const RunContext& context, const FailureDetector& detector,
+                                   const SeatWatch& seats, NodeId out) {
+  const std::vector<NodeId> staying = members_but(context, out);
+  if (out == kNoNode || !detector.up(out) || !have_whole_log(detector, staying)) return std::nullopt;
+  const FailureDomains& domains = context.run->domains;
+  const auto stalled = [&](NodeId node) { return detector.report(node)->usage.stages.stalled.nanos; };
+  // If its disk is to blame, its own figure says nothing.
+  const std::uint64_t most_stalled = std::max({stalled(out) / 2, stalled(staying[0]), stalled(staying[1])});
+  std::vector<NodeId> candidates;
+  for (NodeId node = 0; node < context.run->nodes.size(); ++node) {
+    const auto shares_machine = [&](NodeId member) { return domains.same_machine(member, node); };
+    const bool is_free = !seats.had_a_seat(node) && !context.progress.is_draining(node);
+    const bool is_as_safe = domains.lost_with(node, staying) <= domains.lost_with(out, staying) &&
+                            std::ranges::none_of(context.members, shares_machine);
+    if (is_free && is_as_safe && detector.steady(node) && !detector.missed(node) &&
+        stalled(node) <= most_stalled)
+      candidates.push_back(node);
+  }
+  if (candidates.empty()) return std::nullopt;
+  return MemberChange{out, best_successor(context, detector, out, candidates)};
 }
 
 }  // namespace myelin

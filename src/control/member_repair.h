@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/failure_detector.h"
+#include "control/seat_watch.h"
 
 namespace myelin {
 
@@ -12,5 +13,8 @@ struct MemberChange {
 
 // Replaces a failed member, or else one that shares its zone with another while a zone has none.
 std::optional<MemberChange> repair_members(const RunContext& context, const FailureDetector& detector);
+// Replaces a follower that keeps stalling, if a node that is likely to do better keeps the zones as safe.
+std::optional<MemberChange> unseat(const RunContext& context, const FailureDetector& detector,
+                                   const SeatWatch& seats, NodeId out);
 
 }  // namespace myelin
