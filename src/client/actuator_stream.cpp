@@ -8,6 +8,8 @@ namespace myelin {
 namespace {
 
 constexpr Nanos kActuatorSilence = 40 * kMillisecond;
+// For a new connection, and for firewalls that forget.
+constexpr Nanos kPacketReminder = 250 * kMillisecond;
 constexpr std::size_t kQueueBytes = std::size_t{4} << 20;
 constexpr std::size_t kMostEarlyFrames = 32;
 
@@ -108,12 +110,14 @@ void ActuatorStream::fill_from_record(Outbox& out) {
 }
 
 void ActuatorStream::subscribe(Outbox& out) {
+  const bool reminds = setup_.options.paced && out.every(kPacketReminder, next_reminder_);
   std::vector<Source> sources;
   for (const Holder& holder : cluster_.placement().holders[part_]) {
     if (!holder.computes) continue;
     const auto known = std::ranges::find(sources_, holder.node, &Source::node);
     Source& source = sources.emplace_back(known == sources_.end() ? Source{holder.node} : *known);
     if (out.every(kActuatorSilence, source.renew)) out.send(source.node, msg::Subscribe{{{feed_, next_}}});
+    if (reminds) out.host.send_ahead(source.node, {});
   }
   sources_ = std::move(sources);
 }

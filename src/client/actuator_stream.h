@@ -55,6 +55,7 @@ class ActuatorStream {
   std::string error_;
   std::vector<Source> sources_;
   std::optional<RecordStream> filler_;
+  Nanos next_reminder_ = 0;  // that the sources are to send packets too
   Nanos advanced_ = kNever;  // when a frame last brought something new; before that, the first poll
 };
 

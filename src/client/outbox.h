@@ -16,6 +16,14 @@ struct Outbox {
     const Bytes bytes = encode_envelope({run, std::move(message)});
     for (const NodeId node : nodes) host.send(node, Channel::kUrgent, bytes);
   }
+  // For what may come twice, and out of order.
+  void send_by_packet_too(std::span<const NodeId> nodes, Message message) const {
+    const Bytes bytes = encode_envelope({run, std::move(message)});
+    for (const NodeId node : nodes) {
+      host.send_ahead(node, bytes);
+      host.send(node, Channel::kUrgent, bytes);
+    }
+  }
   void send(NodeId node, Message message) const { send({&node, 1}, std::move(message)); }
 
   // Whether `time` has come. If not, there will be a poll then.

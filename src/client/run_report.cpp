@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "client/figures.h"
 #include "client/fork_facts.h"
+#include "client/late_samples.h"
 #include "client/later_nodes.h"
 #include "client/log_reader.h"
 #include "client/node_loads.h"
@@ -121,6 +122,7 @@ Json run_report(const RunFolder& run) {
   LoggedTiming timing(setup);
   NodeLoads loads(setup);
   OverrunCauses causes(setup);
+  LateSamples late_samples(setup.model);
   Json rover = read_figures(folder.path() / run_file::kRoverFigures);
   if (rover["samples_sent"].is_null() || rover["samples_sent"] == 0)
     rover = {};  // at most a drive was inherited
@@ -135,6 +137,7 @@ Json run_report(const RunFolder& run) {
       accepted += std::ranges::count_if(seal->accepted, is_saved);
       late += std::ranges::count_if(seal->late, is_saved);
       ranges.add(*seal, log.progress().saved);
+      late_samples.add(*seal, log.progress().saved);
     }
     timing.add(*entry);
     loads.add(*entry);
@@ -164,6 +167,7 @@ Json run_report(const RunFolder& run) {
     report[kLateness] = rover[kLateness];
     rover.erase(kLateness);
   }
+  late_samples.describe(report);
   report["most_overruns"] = most_overruns(setup.model, timing.overruns());
   causes.describe(report);
   loads.describe(report);

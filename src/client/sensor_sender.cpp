@@ -146,7 +146,12 @@ void SensorSender::follow_members(Nanos now) {
 }
 
 void SensorSender::let_out(Id id, Nanos now) {
-  pending_.at(id).sent = now;
+  Pending& pending = pending_.at(id);
+  const bool is_first = std::exchange(pending.sent, now) == kNever;
+  if (const auto time = cluster_.time(now); time && is_first && !intervenes_) {
+    pending.offer.departure = {trace_time(*time - cluster_.progress().start_of(id.first)),
+                               trace_time(cluster_.round_trip() / 2)};
+  }
   for (Seat& seat : seats_) {
     if (seat.node != kNoNode) seat.queue.insert(id);
     if (id.first >= early_from_) seat.unheld_from = std::min(seat.unheld_from, id);
@@ -209,7 +214,9 @@ void SensorSender::send(std::span<const Id> batch, std::span<const NodeId> membe
     if (message.offers.back().sample.tick >= first_confirmed(out.now) || (paced_ && bytes >= kResendBytes))
       message.asked = out.now;
     if (intervenes_) add_interventions(message);
-    out.send(members, std::move(message));
+    // Interventions must keep their order, and an answer to `asked` speaks for all that went before it.
+    const bool any_order = paced_ && !intervenes_ && message.asked == 0;
+    any_order ? out.send_by_packet_too(members, std::move(message)) : out.send(members, std::move(message));
   }
 }
 

@@ -162,9 +162,16 @@ bool SampleSealer::has_room(const msg::Offer& offer) const {
   return values <= kMaxValuesOverdue;
 }
 
+// Of the message that is being received. A stall of this process is not the sender's fault.
+Nanos SampleSealer::arrival() const {
+  const Nanos unread = paced_now() ? context_.host.unread_for() : 0;
+  return std::min(context_.now, context_.host.now() - unread);
+}
+
 SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, bool witnessed) {
   const auto [held, is_first] = pending_.try_emplace(key);
   Pending& pending = held->second;
+  const Nanos arrived = arrival();
   if (is_first) {
     if (is_intervention(key)) {
       const std::size_t waiting = ledger_.interventions(sensor_).waiting_values() + held_values_;
@@ -172,13 +179,19 @@ SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, bool
       if (pending.surplus) offer = {{key.tick}};
     }
     set_offer(pending, std::move(offer));
-    pending.arrived = context_.now;
+    pending.arrived = arrived;
     pending.gaps = gaps_.total();
     paced_now() ? judge(pending) : void(unjudged_ = true);
   } else if (!is_intervention(key) && ((witnessed && !pending.on_time.value_or(false)) ||
                                        (rank(offer) > rank(pending.offer) && pending.proposed_under == 0))) {
     set_offer(pending, std::move(offer));
+  } else if (arrived < pending.arrived && offer.sample.values == pending.offer.sample.values) {
+    // The copy that was read first did not tell how long it had waited.
+    pending.arrived = arrived;
+    witnessed |= std::exchange(pending.on_time, std::nullopt).value_or(false);
+    judge(pending);
   }
+  if (pending.certain && arrived == pending.arrived) witnessed_ = std::min(witnessed_, key);
   if (witnessed) pending.on_time = true;
   pending.forwarded = false;
   offered_ = true;
@@ -420,6 +433,9 @@ void SampleSealer::add_samples(entry::Seal& seal) {
     if (accepted && !sample.empty() && spec_.holds() && context_.run->options.lockstep)
       last_proposed_ = fingerprint(sample);
     (accepted ? seal.accepted : seal.late).push_back({tick, sample});
+    if (accepted || !pending.offer.departure || !paced_now()) continue;
+    const Nanos arrived = context_.clock.time(pending.arrived) - context_.progress.start_of(tick);
+    seal.traces.push_back({tick, *pending.offer.departure, trace_time(arrived)});
   }
 }
 

@@ -69,6 +69,7 @@ class SampleSealer {
   std::optional<msg::Answer> verdict(const Key& key, const Waiter& waiter);
   void take(Peer from, const msg::Offers& offers, msg::Offer offer);
   bool has_room(const msg::Offer& offer) const;
+  Nanos arrival() const;
   Pending& hold(const Key& key, msg::Offer offer, bool witnessed);
   void set_offer(Pending& pending, msg::Offer offer);
   void judge(Pending& pending) const;

@@ -43,6 +43,7 @@ class RunHost : public Host {
   std::shared_ptr<TickHost> tick_host() override;
 
   Nanos now() override { return host_.now(); }
+  Nanos unread_for() override { return host_.unread_for(); }
   std::uint64_t random() override { return host_.random(); }
   Nanos cpu_used() override { return host_.cpu_used(); }
   std::int64_t peak_memory() override { return host_.peak_memory(); }

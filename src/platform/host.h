@@ -24,7 +24,11 @@ enum class Channel : std::uint8_t {
 inline constexpr std::size_t kChannels = static_cast<std::size_t>(Channel::kPast) + 1;
 inline constexpr std::size_t kTrickleBytesPerTick = 8 << 10;
 
+inline constexpr std::size_t kMostBytesSentAhead = 1168;  // its packet passes any tunnel
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{1} << 30;
+
+// The kernel stamps packets by the time of day. Time servers make that jump only by more than this.
+inline constexpr Nanos kLongestKnownWait = 125 * kMillisecond;
 
 // Each disk lane runs its jobs one at a time, in order. The last gives way to all other work.
 enum class DiskLane : std::uint8_t { kInputLog, kModuleLog, kArchive, kUpkeep };
@@ -68,6 +72,11 @@ class Host {
   // an unreachable peer are dropped, not kept. A client has one connection, so its channel is ignored.
   // Never to the sender itself.
   virtual void send(Peer to, Channel channel, Bytes message) = 0;
+  // For a client: a small message that it also gives to send() goes in a packet, so it may come twice and out
+  // of order. From then on the node's datagrams do the same. An empty message only asks for that.
+  virtual void send_ahead(NodeId /*to*/, ByteView /*message*/) {}
+  // For how long the message that is being received is known to have lain unread on this machine.
+  virtual Nanos unread_for() { return 0; }
   // Bytes given to send() that the network has not taken yet.
   virtual std::size_t backlog(Peer to, Channel channel) = 0;
   // Grows as parts of a message come, so that a slow link need not pass for silence. A new connection

@@ -65,7 +65,8 @@ class TickHost {
 
   // A datagram is whole and arrives at most once, but in any order, and nobody is told of a lost one. The
   // urgent connection takes those for clients, large ones, and all while packets do not get through. Those
-  // reach the other side's Actor, not its TickActor.
+  // reach the other side's Actor, not its TickActor. A client may ask for a second copy: see
+  // Host::send_ahead.
   virtual void send(Peer to, Bytes datagram) = 0;
   // The calling thread's datagrams leave together. The receiving thread's do after each poll.
   virtual void flush() = 0;

@@ -25,6 +25,25 @@ struct Sample {
   auto fields() const { return std::tuple(tick, MayBeWhole{values}, turn); }
 };
 
+// How a sample of a paced run left its sender. Moments count from the beginning of its tick.
+struct SampleDeparture {
+  std::int32_t left_us = 0;
+  std::int32_t least_transit_us = 0;  // half the sender's best round trip
+  MYELIN_FIELDS(left_us, least_transit_us)
+};
+
+// Where a late sample lost its time.
+struct SampleTrace {
+  Tick tick = 0;
+  SampleDeparture departure;
+  std::int32_t arrived_us = 0;  // at the leader
+  MYELIN_FIELDS(tick, departure, arrived_us)
+};
+
+inline std::int32_t trace_time(Nanos time) {
+  return static_cast<std::int32_t>(std::clamp<Nanos>(time / kMicrosecond, INT32_MIN, INT32_MAX));
+}
+
 // Tells interventions apart.
 struct InterventionKey {
   Tick tick = 0;
@@ -98,7 +117,8 @@ struct Seal {
   std::vector<Sample> late;
   // For want of room. They are logged so that no copy which another member holds can act.
   std::vector<InterventionKey> refused;
-  MYELIN_FIELDS(sensor, from, to, accepted, late, refused)
+  std::vector<SampleTrace> traces;  // of the late ones whose senders knew the time
+  MYELIN_FIELDS(sensor, from, to, accepted, late, refused, traces)
 };
 
 // Ticks [from, to) of every module are synced on two machines, with equal digests.

@@ -121,7 +121,8 @@ struct Offer {
   Sample sample;
   Kind kind = Kind::kSample;
   bool of_step = false;  // it displaces a sample that another connection has sent, and that is not sealed yet
-  MYELIN_FIELDS(sample, kind, of_step)
+  std::optional<SampleDeparture> departure;
+  MYELIN_FIELDS(sample, kind, of_step, departure)
 };
 
 // In lock-step, one that has no offers and asks nothing says that a step is waiting for the input log.

@@ -44,6 +44,10 @@ Endpoint Network::local() const {
 void Network::carry(Datagrams::Overflow& overflow) {
   if (!is_client(overflow.peer)) return link(overflow.peer, Channel::kUrgent).carry(overflow);
   if (const auto client = clients_.find(overflow.peer); client != clients_.end()) {
+    if (!overflow.fault.empty()) {
+      client->second->abandon();
+      return forget_client(overflow.peer);
+    }
     client->second->queue().splice(overflow.messages);
     client->second->flush();
   }
@@ -160,13 +164,17 @@ void Network::admit_client(const std::shared_ptr<Connection>& connection) {
     throw DecodeError("too many clients");
   const Peer peer = next_client_++;
   clients_.emplace(peer, connection);
-  connection->greet(station_.greeting(kNoNode, {}, Channel::kUrgent));
+  station_.ticks->open_client(peer, packet_keys(connection->tls(), Side::kCallee));
+  connection->greet(station_.greeting(peer, {}, Channel::kUrgent));
   connection->establish(
       kClientTolerance, [this, peer](ByteView message) { station_.received(peer, message); },
-      [this, peer](const std::string&) {
-        clients_.erase(peer);
-        station_.disconnected(peer);
-      });
+      [this, peer](const std::string&) { forget_client(peer); });
+}
+
+void Network::forget_client(Peer peer) {
+  clients_.erase(peer);
+  station_.ticks->close_client(peer);
+  station_.disconnected(peer);
 }
 
 void Network::note_error(NodeId node, const std::string& reason) {

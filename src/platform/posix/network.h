@@ -17,6 +17,7 @@ class Network {
           std::function<void(Peer, ByteView)> received, std::function<void(Peer)> disconnected);
 
   void send(Peer to, Channel channel, Bytes message);
+  void send_ahead(NodeId to, ByteView message) { link(to, Channel::kUrgent).send_ahead(message); }
   // Sends all that send() was given, in one write for each connection.
   void flush();
   std::size_t backlog(Peer to, Channel channel);
@@ -38,6 +39,7 @@ class Network {
   void await_delayed();
   void answer(const std::shared_ptr<Connection>& connection, const Greeting& greeting);
   void admit_client(const std::shared_ptr<Connection>& connection);
+  void forget_client(Peer peer);
   void note_error(NodeId node, const std::string& reason);
 
   std::vector<Address> addresses_;

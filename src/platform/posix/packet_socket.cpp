@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <asio/ip/v6_only.hpp>
+#include <cstring>
 
 #include "base/errors.h"
+#include "platform/host.h"
 
 namespace myelin::posix {
 namespace {
@@ -36,8 +38,24 @@ std::span<std::uint8_t> PacketBatch::add(NodeId node, const Endpoint& to, std::s
 PacketInbox::PacketInbox() {
   for (std::size_t slot = 0; slot < kSlots; ++slot) {
     slots_[slot] = {(*room_)[slot].data(), kMaxPacketBytes};
-    headers_[slot].msg_hdr = {.msg_iov = &slots_[slot], .msg_iovlen = 1};
+    headers_[slot].msg_hdr = {.msg_name = senders_[slot].data(),
+                              .msg_namelen = static_cast<socklen_t>(senders_[slot].capacity()),
+                              .msg_iov = &slots_[slot],
+                              .msg_iovlen = 1,
+                              .msg_control = stamps_[slot].data(),
+                              .msg_controllen = stamps_[slot].size()};
   }
+}
+
+Nanos PacketInbox::age(std::size_t slot) const {
+  const cmsghdr* control = CMSG_FIRSTHDR(&headers_[slot].msg_hdr);
+  if (control == nullptr) return 0;
+  timespec stamp{};
+  timespec now{};
+  std::memcpy(&stamp, CMSG_DATA(control), sizeof stamp);
+  ::clock_gettime(CLOCK_REALTIME, &now);
+  const Nanos age = (now.tv_sec - stamp.tv_sec) * kSecond + now.tv_nsec - stamp.tv_nsec;
+  return age > 0 && age < kLongestKnownWait ? age : 0;
 }
 
 PacketSocket::PacketSocket(const Endpoint& local) : socket_(unused_, local.protocol()) {
@@ -45,6 +63,7 @@ PacketSocket::PacketSocket(const Endpoint& local) : socket_(unused_, local.proto
   close_on_exec(descriptor);
   size_buffer<Socket::receive_buffer_size>(socket_, "net.core.rmem_max");
   size_buffer<Socket::send_buffer_size>(socket_, "net.core.wmem_max");
+  set_option(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   if (local.address().is_v6()) {
     set_option(descriptor, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO);

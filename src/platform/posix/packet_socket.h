@@ -43,6 +43,9 @@ class PacketInbox {
   std::span<std::uint8_t> operator[](std::size_t slot) {
     return {(*room_)[slot].data(), headers_[slot].msg_len};
   }
+  const Endpoint& sender(std::size_t slot) const { return senders_[slot]; }
+  // How long ago the kernel got it, or 0 if that is in doubt.
+  Nanos age(std::size_t slot) const;
 
  private:
   friend class PacketSocket;
@@ -52,6 +55,8 @@ class PacketInbox {
   std::unique_ptr<Room> room_ = std::make_unique_for_overwrite<Room>();
   std::array<iovec, kSlots> slots_{};
   std::array<mmsghdr, kSlots> headers_{};
+  std::array<Endpoint, kSlots> senders_;
+  alignas(cmsghdr) std::array<std::array<char, CMSG_SPACE(sizeof(timespec))>, kSlots> stamps_{};
   std::size_t count_ = 0;
 };
 

@@ -6,6 +6,10 @@
 
 namespace myelin::posix {
 
+PacketKeys packet_keys(const TlsSession& tls, Side own) {
+  return {tls.export_key(own), tls.export_key(own == Side::kCaller ? Side::kCallee : Side::kCaller)};
+}
+
 PeerLink::PeerLink(Station& station, NodeId node, Channel channel, const Address& address)
     : station_(station),
       node_(node),
@@ -35,6 +39,10 @@ void PeerLink::release(Clock::time_point time) {
     delayed_bytes_ -= delayed_.front().messages.bytes();
     transmit(delayed_.front().messages);
   }
+}
+
+void PeerLink::send_ahead(ByteView message) {
+  if (packets_) packets_->send(message);
 }
 
 std::size_t PeerLink::backlog() const {
@@ -125,21 +133,33 @@ void PeerLink::adopt(std::shared_ptr<Connection> connection, const Greeting& gre
       });
   if (channel_ == Channel::kTrickle) connection_->trickle(station_.next_trickle);
   if (channel_ == Channel::kPast) connection_->give_way(station_.has_present_to_send);
-  if (station_.ticks != nullptr && channel_ == Channel::kUrgent) open_path(side);
+  if (channel_ == Channel::kUrgent) open_path(side);
   station_.note_error(node_, "");
   transmit(unconnected_);
 }
 
 // A node with a name listens on all its addresses, so the one that it is connected by will do.
 void PeerLink::open_path(Side side) {
-  const TlsSession& tls = connection_->tls();
-  const Datagrams::Route route{
-      .number = ++paths_,
-      .to = {literal_address(address_.host).value_or(remote_address(connection_->socket())), address_.port},
-      .known_as = last_greeting_.to,
-      .outgoing = tls.export_key(side),
-      .incoming = tls.export_key(side == Side::kCaller ? Side::kCallee : Side::kCaller),
-      .largest_packet = largest_packet(connection_->socket())};
+  const PacketKeys keys = packet_keys(connection_->tls(), side);
+  const Endpoint to(literal_address(address_.host).value_or(remote_address(connection_->socket())),
+                    address_.port);
+  if (station_.ticks == nullptr) {
+    const auto deliver = [this](ByteView message) {
+      try {
+        station_.received(node_, message);
+      } catch (const DecodeError& error) {
+        fail(error.what());
+      }
+    };
+    packets_ = std::make_shared<PacketsOfNode>(station_.io, to, last_greeting_.to, keys, deliver);
+    return;
+  }
+  const Datagrams::Route route{.number = ++paths_,
+                               .to = to,
+                               .known_as = last_greeting_.to,
+                               .outgoing = keys.outgoing,
+                               .incoming = keys.incoming,
+                               .largest_packet = largest_packet(connection_->socket())};
   has_path_ = true;
   station_.ticks->with_datagrams(
       [node = node_, route](Datagrams& datagrams) { datagrams.open(node, route); });
@@ -147,6 +167,7 @@ void PeerLink::open_path(Side side) {
 
 void PeerLink::hang_up() {
   dialer_.cancel();
+  packets_.reset();
   call_greeted_ = false;
   if (std::exchange(has_path_, false))
     station_.ticks->with_datagrams([node = node_](Datagrams& datagrams) { datagrams.close(node); });

@@ -30,6 +30,8 @@ struct Station {
   }
 };
 
+PacketKeys packet_keys(const TlsSession& tls, Side own);
+
 // One channel to one node. Both directions share one connection, made by whichever side first needs it.
 // The urgent link gives the datagrams their keys, and carries those that no packet does.
 class PeerLink {
@@ -41,6 +43,7 @@ class PeerLink {
   // Sends what was pushed, or with `due` holds it for release(). It never overtakes earlier messages.
   void flush(std::optional<Clock::time_point> due);
   void release(Clock::time_point time);
+  void send_ahead(ByteView message);
   bool awaits_the_wire() const { return connection_ && connection_->backlog() > 0; }
   std::size_t backlog() const;
   std::uint64_t bytes_received() const { return connection_ ? connection_->bytes_received() : 0; }
@@ -83,6 +86,7 @@ class PeerLink {
   Greeting last_greeting_;
   std::uint64_t paths_ = 0;  // opened so far
   bool has_path_ = false;
+  std::shared_ptr<PacketsOfNode> packets_;  // in a client, while it is connected
 };
 
 }  // namespace myelin::posix

@@ -99,6 +99,8 @@ class AsioHost final : public PosixHost {
   void send(Peer to, Channel channel, Bytes message) override {
     network_.send(to, channel, std::move(message));
   }
+  void send_ahead(NodeId to, ByteView message) override { network_.send_ahead(to, message); }
+  Nanos unread_for() override { return arrived_ ? now() - *arrived_ : 0; }
   std::size_t backlog(Peer to, Channel channel) override { return network_.backlog(to, channel); }
   std::uint64_t bytes_received(Peer from, Channel channel) override {
     return network_.bytes_received(from, channel);
@@ -174,13 +176,17 @@ class AsioHost final : public PosixHost {
     actor_->disconnected(peer);
   }
 
-  void receive_datagram(Peer from, ByteView datagram) {
+  void receive_datagram(Peer from, ByteView datagram, std::optional<Nanos> arrived) {
+    // A packet may trail the end of its connection.
+    if (is_client(from) && !network_.has_client(from)) return;
+    arrived_ = arrived;
     try {
       actor_->receive(from, datagram);
     } catch (const DecodeError& error) {
       Datagrams::Overflow closing{.peer = from, .fault = error.what()};
       network_.carry(closing);
     }
+    arrived_.reset();
   }
 
   void carry(Datagrams::Overflow& overflow) {
@@ -287,6 +293,7 @@ class AsioHost final : public PosixHost {
   Network network_;
   std::map<Peer, std::size_t> carried_;  // bytes of datagrams, not yet acknowledged to the tick path
   Actor* actor_ = nullptr;
+  std::optional<Nanos> arrived_;  // the packet that it is receiving
   Timer alarm_{io_};
   Nanos alarm_time_ = kNever;
   int from_clients_ = 0;  // messages, since the last turn

@@ -37,7 +37,7 @@ TickLoop::TickLoop(unsigned threads, const std::vector<unsigned>& cores, const E
                  [this](Peer from, ByteView datagram) {
                    if (actor_ && actor_->receive(from, datagram)) return;
                    post_back([this, from, kept = Bytes(datagram.begin(), datagram.end())] {
-                     node_thread_.receive(from, kept);
+                     node_thread_.receive(from, kept, std::nullopt);
                    });
                  }),
       compute_threads_(threads, cores),
@@ -66,10 +66,24 @@ void TickLoop::receive() {
   }
 }
 
+bool TickLoop::receive_from_client(PacketInbox& inbox, std::size_t slot) {
+  const auto header = peek_header(inbox[slot]);
+  if (!header || !is_client(header->sender)) return false;
+  const ByteView message = clients_.receive(header->sender, inbox[slot], inbox.sender(slot));
+  if (message.empty()) return true;
+  // In this order, a stall between the two readings makes the packet seem later, never earlier.
+  const Nanos age = inbox.age(slot);
+  post_back([this, from = header->sender, kept = Bytes(message.begin(), message.end()),
+             arrived = now() - age] { node_thread_.receive(from, kept, arrived); });
+  return true;
+}
+
 Nanos TickLoop::turn(PacketInbox& inbox) {
   for (const std::function<void()>& task : tasks_.take()) task();
   const Nanos began = now();
-  for (std::size_t slot = 0; slot < inbox.size(); ++slot) datagrams_.receive(inbox[slot], began);
+  for (std::size_t slot = 0; slot < inbox.size(); ++slot) {
+    if (!receive_from_client(inbox, slot)) datagrams_.receive(inbox[slot], began);
+  }
   const Nanos wake = actor_ ? actor_->poll() : kNever;
 
   const Nanos time = now();
@@ -95,6 +109,14 @@ void TickLoop::with_datagrams(std::function<void(Datagrams&)> use) {
   post([this, use = std::move(use)] { use(datagrams_); });
 }
 
+void TickLoop::open_client(Peer client, const PacketKeys& keys) {
+  post([this, client, keys] { clients_.open(client, keys); });
+}
+
+void TickLoop::close_client(Peer client) {
+  post([this, client] { clients_.close(client); });
+}
+
 void TickLoop::drive(std::shared_ptr<TickActor> actor) {
   post([this, actor = std::move(actor)]() mutable {
     actor_ = std::move(actor);
@@ -114,6 +136,7 @@ void TickLoop::compute(std::int64_t rank, std::function<void(Parallel&)> work, s
 }
 
 void TickLoop::send(Peer to, Bytes datagram) {
+  if (is_client(to)) clients_.send(to, datagram, outgoing.packets);
   if (!datagrams_.try_to_send(to, datagram, now(), outgoing.packets))
     outgoing.others.emplace_back(to, std::move(datagram));
 }

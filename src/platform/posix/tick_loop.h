@@ -1,5 +1,6 @@
 #pragma once
 
+#include "platform/posix/client_packets.h"
 #include "platform/posix/compute_threads.h"
 #include "platform/posix/datagrams.h"
 #include "platform/posix/doorbell.h"
@@ -12,7 +13,7 @@ class TickLoop final : public TickHost {
   struct NodeThread {
     std::function<void(std::function<void()>)> post;  // from any thread
     std::function<void(Datagrams::Overflow&)> carry;
-    std::function<void(Peer, ByteView)> receive;
+    std::function<void(Peer, ByteView, std::optional<Nanos> arrived)> receive;
     std::function<void(std::int64_t, std::function<void(Parallel&)>)> compute;
   };
 
@@ -25,6 +26,8 @@ class TickLoop final : public TickHost {
   void stop();
   // On the receiving thread, in order with what is posted.
   void with_datagrams(std::function<void(Datagrams&)> use);
+  void open_client(Peer client, const PacketKeys& keys);
+  void close_client(Peer client);
   std::uint64_t repeated_packets() const { return datagrams_.repeated_packets(); }
 
   void drive(std::shared_ptr<TickActor> actor) override;
@@ -41,11 +44,13 @@ class TickLoop final : public TickHost {
   void post_by(Nanos time, std::function<void()> task);
   void send_packets(PacketBatch& packets);
   void receive();
+  bool receive_from_client(PacketInbox& inbox, std::size_t slot);
   Nanos turn(PacketInbox& inbox);
 
   const NodeThread node_thread_;
   const std::unique_ptr<PacketSocket> socket_;  // null if the port is taken
   Datagrams datagrams_;
+  PacketsOfClients clients_;
   std::shared_ptr<TickActor> actor_;
   Mailbox<std::function<void()>> tasks_;
   Doorbell doorbell_;

@@ -34,7 +34,7 @@ class WatchedNode final : public Actor, private Host {
   void receive(Peer from, ByteView message) override {
     if (const auto offers = open_if<msg::Offers>(message)) {
       for (const msg::Offer& offer : offers->offers) {
-        cluster_.history().see_arrival(offers->sensor, offer.sample, cluster_.world().now());
+        cluster_.history().see_arrival(offers->sensor, offer.sample, cluster_.world().now() - unread_for());
       }
     }
     if (const auto bulletin = heard_ || is_client(from) ? std::nullopt : open_if<msg::Bulletin>(message)) {
@@ -66,6 +66,7 @@ class WatchedNode final : public Actor, private Host {
     host_.disk(lane, skips ? without_sync(std::move(work)) : std::move(work), std::move(done));
   }
   Nanos now() override { return host_.now(); }
+  Nanos unread_for() override { return host_.unread_for(); }
   std::uint64_t random() override { return host_.random(); }
   Nanos cpu_used() override { return host_.cpu_used(); }
   std::size_t backlog(Peer to, Channel channel) override { return host_.backlog(to, channel); }

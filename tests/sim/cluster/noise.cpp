@@ -1,5 +1,7 @@
-// A healthy cluster on shared machines: nodes stall for moments, and now and then a lost packet holds up its
-// connection. The sensor's client is punctual, so next to none of its samples may be refused.
+// A healthy cluster on shared machines: one node or all stall for moments, and now and then a lost packet
+// holds up its connection. The sensor's client is punctual, so next to none of its samples may be refused.
+#include <numeric>
+
 #include "sim/cluster/trial.h"
 #include "sim/cluster/violation.h"
 
@@ -20,10 +22,14 @@ void Trial::endure_noise() {
   wires.stall_chance = wires.datagram_loss_chance = 0.001;
   wires.stall = kLongestNoiseStall / 2;
   for (const Nanos end = world().now() + kNoiseLasts; world().now() < end;) {
-    Machine& machine = world()[random.chance(0.4) ? cluster_.leader() : random.below(cluster_.nodes())];
-    machine.pause();
+    std::vector<NodeId> stalled(1, random.chance(0.4) ? cluster_.leader() : random.below(cluster_.nodes()));
+    if (random.chance(0.1)) {
+      stalled.resize(cluster_.nodes());
+      std::iota(stalled.begin(), stalled.end(), 0);
+    }
+    for (const NodeId node : stalled) world()[node].pause();
     world().run_for(random.spread(kMillisecond, kLongestNoiseStall));
-    machine.resume();
+    for (const NodeId node : stalled) world()[node].resume();
     world().run_for(random.spread(20, 400) * kMillisecond);
   }
   wires = scenario_.wires;

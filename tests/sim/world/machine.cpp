@@ -109,6 +109,10 @@ void Machine::take(Input input) {
 }
 
 void Machine::take_datagram(Input input) {
+  if (is_client(input.over->ends[1].peer)) {
+    input.arrived = timeline_.now();
+    return take(std::move(input));
+  }
   ticks_.take([this, input = std::move(input)]() mutable {
     read(input, [&] {
       if (ticks_.actor() != nullptr && ticks_.actor()->receive(input.peer, input.message)) return;
@@ -156,7 +160,9 @@ void Machine::turn() {
 void Machine::handle(Input& input) {
   if (input.done) return input.done();
   if (!input.over) return actor_->disconnected(input.peer);
+  unread_for_ = timeline_.now() - input.arrived.value_or(timeline_.now());
   read(input, [&] { actor_->receive(input.peer, input.message); });
+  unread_for_ = 0;
 }
 
 void Machine::read(Input& input, const std::function<void()>& receive) {
@@ -170,6 +176,10 @@ void Machine::read(Input& input, const std::function<void()>& receive) {
 
 void Machine::send(Peer to, Channel channel, Bytes message) {
   if (running_) network_.send(*this, to, channel, std::move(message));
+}
+
+void Machine::send_ahead(NodeId to, ByteView message) {
+  if (running_) network_.send_ahead(*this, to, message);
 }
 
 std::size_t Machine::backlog(Peer to, Channel channel) { return network_.backlog(*this, to, channel); }

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <memory>
+#include <optional>
 
 #include "platform/host.h"
 #include "sim/world/clock.h"
@@ -76,6 +77,8 @@ class Machine final : public Host {
   Nanos cpu_used() override { return cpu_; }
   std::int64_t memory_limit() override { return memory; }
   void send(Peer to, Channel channel, Bytes message) override;
+  void send_ahead(NodeId to, ByteView message) override;
+  Nanos unread_for() override { return unread_for_ < kLongestKnownWait ? unread_for_ : 0; }
   std::size_t backlog(Peer to, Channel channel) override;
   void impair_links(const LinkConditions& conditions) override;
   std::shared_ptr<TickHost> tick_host() override { return {std::shared_ptr<void>(), &ticks_}; }
@@ -92,6 +95,7 @@ class Machine final : public Host {
     Peer peer = 0;
     Bytes message{};
     std::shared_ptr<Connection> over{};
+    std::optional<Nanos> arrived{};  // of a packet between a client and a node
   };
   struct DiskJob {
     std::function<void(Files&)> work;  // null once it has run
@@ -131,6 +135,7 @@ class Machine final : public Host {
   Nanos cpu_ = 0;
   LinkConditions link_;
   Nanos next_turn_ = kNever;
+  Nanos unread_for_ = 0;
   Nanos busy_until_ = 0;
   std::vector<Input> inbox_;
   std::vector<std::function<void()>> frozen_;

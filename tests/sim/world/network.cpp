@@ -60,6 +60,17 @@ void Network::send(Machine& from, Peer to, std::optional<Channel> channel, Bytes
   if (end.incoming.size() == 1) deliver_at(arrival, *connection, end);
 }
 
+// Between a client and a node.
+void Network::send_ahead(Machine& from, Peer to, ByteView message) {
+  const auto found = routes_.find(route(from, to, Channel::kUrgent));
+  if (found == routes_.end() || message.empty() || message.size() > kMostBytesSentAhead) return;
+  Connection& connection = *found->second;
+  if (connection.end_at(from).life != from.life() || !takes_datagram(connection, from, message.size()))
+    return;
+  const Nanos arrival = timeline_.now() + wires.delay + timeline_.random().between(0, wires.jitter);
+  send_datagram(connection, from, arrival, Bytes(message.begin(), message.end()));
+}
+
 // A real host notices a cut after a while, and turns to the connection.
 bool Network::takes_datagram(Connection& connection, const Machine& from, std::size_t bytes) {
   const Connection::End& far = connection.other(connection.end_at(from));

@@ -77,6 +77,7 @@ class Network {
 
   // Without a channel it is a datagram.
   void send(Machine& from, Peer to, std::optional<Channel> channel, Bytes message);
+  void send_ahead(Machine& from, Peer to, ByteView message);
   std::size_t backlog(Machine& from, Peer to, Channel channel);
   bool read(Connection& connection, const Machine& reader, std::size_t bytes);
   void refuse(Connection& connection, const Machine& reader, const DecodeError& error);

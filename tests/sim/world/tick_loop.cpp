@@ -58,6 +58,7 @@ Nanos TickLoop::now() { return machine_.now(); }
 void TickLoop::post_back(std::function<void()> task) { machine_.take({.done = std::move(task)}); }
 
 void TickLoop::send(Peer to, Bytes datagram) {
+  if (is_client(to)) machine_.send_ahead(to, datagram);
   if (machine_.running()) machine_.network_.send(machine_, to, std::nullopt, std::move(datagram));
 }
 

@@ -228,6 +228,36 @@ TEST_F(SampleSealerTest, AFollowerBearsWitnessOnlyToWhatCameInTimeAndIsNotSealed
   EXPECT_EQ(offers.offers[0].sample.tick, 4);
 }
 
+TEST_F(SampleSealerTest, ASampleThatLayUnreadIsJudgedByItsArrivalWhicheverCopyIsReadFirst) {
+  wait(4);
+  run_for(20 * kTickLength, [] {});
+  offer(4);
+  unread = 16 * kTickLength;
+  for (const Tick tick : {4, 5}) offer(tick);
+  unread = 12 * kTickLength;
+  offer(6);
+  wait(20);
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("4 accepted", "5 accepted", "6 late"));
+}
+
+TEST_F(SampleSealerTest, AFollowerThatWakesBearsWitnessToWhatLayUnread) {
+  log.reign = 0;
+  wait(20);
+  unread = 16 * kTickLength;
+  offer(4);
+  EXPECT_EQ(witnessed().size(), 1);
+}
+
+TEST_F(SampleSealerTest, AMarkerSaysWhenItsSampleLeftAndArrived) {
+  wait(20);
+  msg::Offers offers{.offers = {{.sample = {4, {1, 2}}, .departure = SampleDeparture{15'000, 700}}}};
+  sealer.receive(kFirstClient, offers);
+  sealer.poll(true);
+  const SampleTrace trace = std::get<entry::Seal>(log.proposals.back()).traces.at(0);
+  EXPECT_EQ(std::tuple(trace.tick, trace.departure.left_us, trace.arrived_us), std::tuple(4, 15'000, 16'000));
+}
+
 TEST_F(SampleSealerTest, AFarFollowerBearsWitnessSoThatItsWordArrivesByTheDeadline) {
   constexpr Tick kOneWay = 10;
   log.reign = 0;

@@ -47,6 +47,7 @@ class LoneNode : private Host, private TickHost {
 
   Nanos now() override { return world_.now(); }
   std::uint64_t random() override { return world_.random().next(); }
+  Nanos unread_for() override { return unread; }
   Nanos cpu_used() override { return 0; }
   void send(Peer to, Channel channel, Bytes message) override {
     if (stuck) (*stuck)[channel] += message.size();
@@ -83,6 +84,7 @@ class LoneNode : private Host, private TickHost {
   std::vector<std::pair<Peer, Message>> datagrams;
   std::vector<std::int64_t> ranks;  // of the jobs
   std::map<Peer, std::size_t> backlogs;
+  Nanos unread = 0;
   std::optional<std::map<Channel, std::size_t>> stuck;  // in their place: all that has been sent
 };
 
