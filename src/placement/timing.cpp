@@ -55,15 +55,13 @@ double Timing::step_ms(std::uint32_t vertex) const {
 
 double Timing::mean_wait(const Link& link) const { return steps_waited(problem().cadence(link)); }
 
-Edge Timing::hop(const Link& link, unsigned copy) const {
+Edge Timing::hop(const Link& link, unsigned copy, const std::vector<Sender>& senders) const {
   const std::uint32_t from = vertex_of(link.source, arrangement_.heard_copy(link, copy));
   const std::uint32_t to = vertex_of(link.target, copy);
   const NodeId sender = node_of(from);
   const NodeId receiver = node_of(to);
   const auto reach = static_cast<double>(link.reach);
-  const double own_ms = alone_ms(from) + kStepInHop * beside_ms(from);
-  const double step = step_ms(from);
-  const double computing_ms = std::max(kStepInHop * step, own_ms);
+  const auto [step, computing_ms] = senders[from];
   if (sender == receiver) return {from, to, computing_ms, reach};
   const Cadence cadence = problem().cadence(link);
   const double wait = steps_waited(cadence);
@@ -76,10 +74,16 @@ Edge Timing::hop(const Link& link, unsigned copy) const {
 }
 
 std::vector<Edge> Timing::hops() const {
+  std::vector<Sender> senders;
+  senders.reserve(vertices());
+  for (std::uint32_t vertex = 0; vertex < vertices(); ++vertex) {
+    const double step = step_ms(vertex);
+    senders.push_back({step, std::max(kStepInHop * step, alone_ms(vertex) + kStepInHop * beside_ms(vertex))});
+  }
   std::vector<Edge> edges;
   edges.reserve(problem().wiring.links.size() * copies_ + vertices());
   for (const Link& link : arrangement_.problem().wiring.links) {
-    for (unsigned copy = 0; copy < copies_; ++copy) edges.push_back(hop(link, copy));
+    for (unsigned copy = 0; copy < copies_; ++copy) edges.push_back(hop(link, copy, senders));
   }
   return edges;
 }

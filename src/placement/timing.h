@@ -33,12 +33,16 @@ class Timing {
   double mean_wait(const Link& link) const;
   // The steps of its source that such a hop has to wait for.
   double steps_in_hop(const Link& link) const { return kStepInHop + mean_wait(link); }
-  // Its allowance is the link's reach, less that wait unless it has a timetable.
-  Edge hop(const Link& link, unsigned copy) const;
-  // By link, then copy.
+  // By link, then copy. An allowance is the link's reach, less that wait unless it has a timetable.
   std::vector<Edge> hops() const;
 
  private:
+  struct Sender {
+    double step_ms;
+    double computing_ms;  // that each of its hops waits for
+  };
+
+  Edge hop(const Link& link, unsigned copy, const std::vector<Sender>& senders) const;
   double cores_at(std::uint32_t vertex) const;
   // A part's stages each wait for all its node's threads, so it is held up by whatever else they do.
   double beside_ms(std::uint32_t vertex) const;

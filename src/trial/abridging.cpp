@@ -1,7 +1,7 @@
 #include "trial/abridging.h"
 
 #include <algorithm>
-#include <numeric>
+#include <cmath>
 
 #include "trial/pooling.h"
 
@@ -31,15 +31,16 @@ bool as_busy(const Busyness& one, const Busyness& other) {
   return near(one.mean, other.mean) && near(one.most, other.most);
 }
 
-// The most that each may have, so that all add up to `total`.
-double fair_share(std::vector<double> wanted, double total) {
-  std::ranges::sort(wanted);
-  for (auto left = static_cast<double>(wanted.size()); const double one : wanted) {
-    if (one * left > total) return total / left;
-    total -= one;
-    --left;
+// Of a module with more work than `whole`. The largest decide the pace, so they keep more than the others.
+double share_of(double work, double whole) { return work <= whole ? 1 : std::sqrt(whole / work); }
+
+// The most work that a module can have and be kept whole, if all are to add up to `total`.
+double most_kept_whole(const std::vector<double>& works, double total) {
+  for (double whole = total;; whole *= 0.9) {
+    double sum = 0;
+    for (const double work : works) sum += work * share_of(work, whole);
+    if (sum <= total) return whole;
   }
-  return wanted.back();
 }
 
 }  // namespace
@@ -70,11 +71,12 @@ std::vector<Abridgement> abridge(const Model& model, const Wiring& wiring,
       }
     }
   }
-  const double most = std::min(fair_share(timed_work, most_work), most_work / 8);
+  const double whole = most_kept_whole(timed_work, most_work);
   for (ModuleId module = 0; module < modules.size(); ++module) {
     Abridgement& own = modules[module];
-    if (own.work > most)
-      own.share = std::min(1.0, std::max(most / own.work, kFewestKept / model.modules[module].size()));
+    // One thread builds it.
+    const double share = std::min(share_of(own.work, whole), most_work / 8 / std::max(own.work, 1.0));
+    own.share = std::min(1.0, std::max(share, kFewestKept / model.modules[module].size()));
     own.work *= own.share;
   }
   return modules;

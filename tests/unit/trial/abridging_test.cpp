@@ -27,7 +27,7 @@ TEST(Abridging, AFewModulesStandForThoseThatAreAsLargeAndAsBusy) {
   sizes[8] = 2'000'000;
   std::vector<Busyness> busyness(10, {1, 1});
   busyness[9].most = 20;
-  const Model model = recurrent_modules(sizes, 1000);
+  const Model model = recurrent_modules(sizes, 300);
   const std::vector<Abridgement> abridged = abridge(model, Wiring(model), busyness, 4e9);
   double work = 0;
   for (ModuleId module = 0; module < 10; ++module) {
