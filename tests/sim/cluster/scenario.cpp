@@ -165,6 +165,7 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
                               setup.options.copies);
   scenario.has_zones = has_zones(seed) && mode == Mode::kStorm;
   if (scenario.has_zones) add_zones(seed, random, setup);
+  if (mode == Mode::kStorm) setup.plan.departures = 1 + seed / 5 % 3;
   if (mirrored) mirror_under_relays(setup);
   if (mode == Mode::kDrift) crowd_two_nodes(random, setup);
   scenario.setup = std::make_shared<const Setup>(std::move(setup));
