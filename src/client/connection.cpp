@@ -9,7 +9,6 @@
 
 #include "base/default_float_mode.h"
 #include "base/errors.h"
-#include "client/added_leader.h"
 #include "client/certain_progress.h"
 #include "client/last_step.h"
 #include "client/names.h"
@@ -90,13 +89,6 @@ std::uint64_t next_stamp() {
   if (std::exchange(sender, getpid()) != getpid())
     last = std::uint64_t{std::random_device()()} << kStampCountBits;
   return ++last;
-}
-
-bool has_clock(const ClusterView& cluster) {
-  const auto reads_it = [&](const msg::Status& status) {
-    return status.reading.clock != 0 && status.reading.clock == cluster.progress().clock;
-  };
-  return cluster.clocked() || any_follows_added_leader(cluster, reads_it);
 }
 
 }  // namespace
@@ -224,7 +216,7 @@ bool Connection::ended() {
 
 bool Connection::goes_on() {
   return once_known(*session_,
-                    [](const ClusterView& cluster, Nanos) { return !cluster.ended() && has_clock(cluster); });
+                    [](const ClusterView& cluster, Nanos) { return !cluster.ended() && cluster.clocked(); });
 }
 
 void Connection::catch_up() {
@@ -263,7 +255,7 @@ bool Connection::wait_until_running(Nanos timeout) {
   const auto settled = [&](Client& client) {
     const ClusterView& cluster = client.cluster();
     running = cluster.known() && !cluster.ended() && cluster.progress().phase == Phase::kRunning &&
-              has_clock(cluster) && (!setup().options.paced || cluster.time(0));
+              cluster.clocked() && (!setup().options.paced || cluster.time(0));
     return running || cluster.ended();
   };
   session_->wait(settled, timeout);

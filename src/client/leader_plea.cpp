@@ -8,7 +8,7 @@ constexpr Nanos kUnreachedTime = 2 * kSecond;
 constexpr Nanos kPleaGap = 500 * kMillisecond;
 
 bool is_out_of_reach(const ClusterView& cluster, NodeId node, Nanos now) {
-  if (node >= cluster.nodes().size()) return true;  // it was added after this client began
+  if (node >= cluster.nodes().size()) return true;
   const NodeView& view = cluster.nodes()[node];
   return !view.reachable && view.disconnections > 0 && now >= view.answered + kUnreachedTime;
 }

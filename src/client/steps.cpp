@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "base/errors.h"
-#include "client/added_leader.h"
 #include "protocol/step_repeat.h"
 
 namespace myelin {
@@ -20,8 +19,6 @@ static_assert(kMostTicksUnderWay < msg::kMaxTicksAhead / 2);
 constexpr Tick kMostRepeats = msg::kMaxTicksBehind / 2;
 // For the input log's answers.
 constexpr Nanos kUsualWait = 6 * kMillisecond;
-// For a member that this client knows to come back, or to get a seat.
-constexpr Nanos kWaitForKnownMember = 60 * kSecond;
 
 bool is_logged(const std::optional<msg::Answer>& answer) {
   return answer && (answer->outcome == AnswerOutcome::kAccepted || answer->outcome == AnswerOutcome::kLate);
@@ -45,13 +42,6 @@ std::string loss_of(const Sensor& sensor, Tick tick, const std::optional<msg::An
   if (cause.empty()) cause = "another connection stepped at the same time";
   return fmt::format("the step {} its sample for tick {} of sensor {}: {}",
                      is_in_doubt(answer) ? "may have lost" : "lost", tick, sensor.name, cause);
-}
-
-// A node that was added after this client began leads, and no member is in reach that could take over.
-bool is_shut_out(const ClusterView& cluster) {
-  const auto reachable = [&](NodeId node) { return cluster.nodes()[node].reachable; };
-  return any_follows_added_leader(
-      cluster, [&](const msg::Status& status) { return std::ranges::none_of(status.members, reachable); });
 }
 
 }  // namespace
@@ -320,9 +310,6 @@ Nanos Steps::watch_leader(Nanos now) {
   if (!waiting_since_) {
     waiting_since_ = now;
     next_look_ = now + kUsualWait;
-  } else if (now >= *waiting_since_ + kWaitForKnownMember && is_shut_out(client_.cluster())) {
-    throw RunError(
-        "the input log is on machines that were added after this connection was made: connect again");
   } else if (now >= next_look_) {
     client_.miss_leader();
     has_news_ = true;

@@ -146,6 +146,17 @@ std::string obstacle_to_leaving(const RunContext& context, const FailureDetector
     if (const char* unmet = candidates_for_seat(context, detector, node).unmet)
       return fmt::format("no node can take over its seat at the input log, since none {}", unmet);
   }
+  for (const NodeId member : context.members) {
+    if (!detector.up(member) || !detector.report(member)->trouble.empty())
+      return fmt::format("{} has failed, and still has a seat at the input log",
+                         context.run->nodes[member].name);
+  }
+  for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
+    const auto can_store = [&](NodeId holder) { return holder == node || detector.can_store(holder); };
+    if (context.placement.find(module, node) != nullptr &&
+        !std::ranges::all_of(context.placement.staying(module), can_store))
+      return fmt::format("another holder of module {} has failed", context.run->model.part_name(module));
+  }
   return Rehoming(context, detector, std::array{node}).obstacle;
 }
 

@@ -50,6 +50,7 @@ void Availability::answer(Peer command, RunId run, const msg::NodeRequest& reque
   answer.occupant = occupant();
   if (answer.occupant.is_a_run()) {
     answer.departure = current_.participant()->departure();
+    if (!current_.participant()->led()) answer.departure.obstacle = "the input log has no leader";
   } else if (answer.occupant.kind == msg::Occupant::Kind::kNone) {
     answer.departure.done = current_.open().run == 0 && !current_.joining() && !queue_.is_held(host_.now());
     answer.occupant = std::move(ahead);

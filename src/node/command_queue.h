@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "platform/host.h"
 #include "protocol/sharing_messages.h"
 
 namespace myelin {

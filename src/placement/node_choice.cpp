@@ -120,7 +120,9 @@ NodeChoice choose_among(const std::vector<NodeSpec>& nodes, const std::vector<No
                : fmt::format("nodes with {:.1f} GB of memory, or a smaller --nodes", demand.bytes / 1e9);
   }
   std::ranges::sort(selection.chosen);
-  return {chosen, std::max(wanted, chosen.size()), alone ? "" : lack};
+  // A run that asked for spares later would take them from commands that wait.
+  if (!alone) return {chosen, chosen.size(), lack};
+  return {chosen, std::max(wanted, chosen.size()), {}};
 }
 
 }  // namespace myelin

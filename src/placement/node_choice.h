@@ -24,7 +24,7 @@ Demand demand_of(const Costs& costs, unsigned copies);
 
 struct NodeChoice {
   std::vector<NodeId> nodes;  // in order
-  std::size_t wanted = 0;     // with the spares that were not to be had
+  std::size_t wanted = 0;     // with the spares that the cluster lacks
   std::string lack;           // what the run needs of the nodes that are taken; empty if it can start
 };
 

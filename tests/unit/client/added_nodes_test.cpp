@@ -1,48 +1,49 @@
-#include "base/errors.h"
-#include "client/steps.h"
+#include "client/renumbering.h"
 #include "harness.h"
 
 namespace myelin::testing {
 namespace {
 
-using ::testing::Contains;
+using ::testing::ElementsAre;
 
-// A step waits, and nodes 4 and up were added after the client began.
 class AddedNodes : public ClientTest {
  protected:
-  AddedNodes() { steps.begin(1, {{.same = {{1}}}}, true, std::nullopt); }
-
-  void follows_node_4(NodeId node, std::vector<NodeId> members) {
+  void hear_of_node_4() {
     msg::Status word = status(msg::Status::Role::kWorker);
-    word.replica.generation = word.replica.founded = 1;
-    word.members = std::move(members);
+    word.roster = msg::Roster::of(*setup);
+    word.roster->nodes.push_back({.name = "added"});
+    word.members = {0, 1, 4};
     word.leader = 4;
-    from(node, word);
+    from(0, word);
   }
-  void wait(Nanos duration) {
-    steps.advance(host.time);
-    pass(duration);
-    steps.advance(host.time);
-    poll();
-  }
-
-  Steps steps{*setup, client};
 };
 
-TEST_F(AddedNodes, AKnownMemberIsAskedToTakeTheLead) {
-  follows_node_4(3, {3, 4, 5});
-  wait(100 * kSecond);
-  EXPECT_THAT(client.cluster().members(), Contains(3));
-  const auto pleas = take_sent<msg::HandOver>();
-  ASSERT_EQ(pleas.size(), 1);
-  EXPECT_EQ(pleas[0].first, 3);
-  EXPECT_EQ(pleas[0].second.leader, 4);
+TEST_F(AddedNodes, AClientFollowsTheRunOntoThem) {
+  hear_of_node_4();
+  hear_of_node_4();
+  EXPECT_THAT(host.added, ElementsAre("added"));
+  EXPECT_THAT(client.cluster().members(), ElementsAre(0, 1, 4));
+  from(4, status(msg::Status::Role::kLeader));
+  EXPECT_EQ(client.cluster().leader(), 4);
 }
 
-TEST_F(AddedNodes, AStepFailsIfNoKnownMemberComesBack) {
-  follows_node_4(3, {0, 4, 5});
-  wait(10 * kSecond);
-  EXPECT_THROW(wait(100 * kSecond), RunError);
+TEST_F(AddedNodes, ACheckKeepsToItsOwn) {
+  client.take_no_nodes_in();
+  hear_of_node_4();
+  EXPECT_TRUE(host.added.empty());
+  EXPECT_THAT(client.cluster().members(), ElementsAre(0, 1, 2));
+}
+
+TEST(RenumberedStatus, GoesByNames) {
+  const std::vector<NodeSpec> in_run{{.name = "a"}, {.name = "b"}};
+  const std::vector<NodeSpec> in_client{{.name = "a"}, {.name = "outsider"}, {.name = "b"}};
+  msg::Status status{.members = {1, 0}, .leader = 1, .health = {{}, {.trouble = "silent"}}};
+  status.placement = Placement{.holders = {{{0}, {1}}}};
+  Renumbering(in_run, in_client).apply(status);
+  EXPECT_THAT(status.members, ElementsAre(2, 0));
+  EXPECT_EQ(status.leader, 2);
+  EXPECT_THAT(status.placement->staying(0), ElementsAre(0, 2));
+  EXPECT_EQ(status.health.at(2).trouble, "silent");
 }
 
 }  // namespace

@@ -46,12 +46,17 @@ class ScriptedHost final : public Host {
     sent.emplace_back(to, decode_envelope(message).message);
   }
   std::size_t backlog(Peer, Channel) override { return unsent_bytes; }
+  bool add_peer(const Address& address) override {
+    added.push_back(address.name);
+    return true;
+  }
   void impair_links(const LinkConditions&) override { FAIL(); }
   void compute(std::int64_t, std::function<void(Parallel&)>, std::function<void()>) override { FAIL(); }
   void disk(DiskLane, std::function<void(Files&)>, std::function<void()>) override { FAIL(); }
 
   Nanos time = kSecond;
   std::size_t unsent_bytes = 0;
+  std::vector<std::string> added;
   std::vector<std::pair<NodeId, Message>> sent;
 };
 
