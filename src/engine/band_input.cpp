@@ -81,6 +81,7 @@ void BandInput::plan_channels() {
 }
 
 void BandInput::admit(Step first, std::uint32_t steps) {
+  constexpr std::size_t kSpikesWorthPrefetching = 128;
   struct Arrival {
     const BandedStrip* strip;
     std::span<const NeuronId> spikes;
@@ -90,18 +91,27 @@ void BandInput::admit(Step first, std::uint32_t steps) {
   arrivals.clear();
   // The tables are in main memory, so all their entries are fetched together first.
   Burst burst;
+  std::size_t all_spikes = 0;
+  prefetch(feeds_.data(), feeds_.size());
   for (const auto& [history, age, strip] : feeds_) {
     const std::size_t entries =
         (strip.waits > 1 ? 8 : round_up(strip.rows_per_source, kLanes)) + 1;  // that are read
     for (Step due = first; due < first + steps; ++due) {
       const std::span<const NeuronId> spikes = spikes_among(history->at(due - age), strip.sources);
       if (spikes.empty()) continue;
+      all_spikes += spikes.size();
       arrivals.push_back({&strip, spikes, due});
       for (const NeuronId neuron : spikes)
         burst.add(strip.entries_of(neuron), entries * strip.table.entry_bytes);
     }
   }
   burst.fetch();
+  for (const WaitingSynapses& waiting : waiting_) {
+    if (all_spikes < kSpikesWorthPrefetching) break;
+    waiting.subrows.prefetch_for_pushes();
+    waiting.words.prefetch_for_pushes();
+    prefetch(waiting.streams.data(), waiting.streams.size());
+  }
   for (const auto& [strip, spikes, due] : arrivals) put_in_buckets(*strip, spikes, due);
 }
 

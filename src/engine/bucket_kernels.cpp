@@ -130,6 +130,8 @@ HWY_NOINLINE std::uint64_t sum_waiting(WaitingSynapses& waiting, std::uint32_t s
 }
 
 std::uint64_t sum_due(WaitingSynapses& waiting, Step step, const StripSums& to) {
+  waiting.subrows.prefetch_for_pops(step);
+  waiting.words.prefetch_for_pops(step);
   const auto kernel = waiting.usual_subrow <= 24   ? sum_waiting<16>
                       : waiting.usual_subrow <= 56 ? sum_waiting<32>
                                                    : sum_waiting<64>;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "engine/prefetch.h"
 
 namespace myelin::engine {
 
@@ -32,6 +33,7 @@ class Buckets {
         items_ = buckets_.items_.data();
       }
       items_[end] = item;
+      __builtin_prefetch(reinterpret_cast<const char*>(items_ + end) + kCacheLine);
       ends_[step & mask_] = end + 1;
     }
 
@@ -52,15 +54,39 @@ class Buckets {
     const std::uint32_t chunk = (end - 1) / kChunk;
     const std::span<const T> items(items_.data() + chunk * kChunk, end - chunk * kChunk);
     end = std::exchange(links_[chunk], std::exchange(free_, (chunk + 1) * kChunk));
-    for (std::uint32_t at = 0; end != 0 && at < kChunk; at += 64 / sizeof(T))
-      __builtin_prefetch(items_.data() + (end - kChunk + at));
     return items;
   }
   void drop(std::uint32_t step) {
     while (has(step)) pop(step);
   }
 
+  // In a large module all this has left the cache since the last round.
+  void prefetch_for_pushes() const {
+    if (links_.empty()) return;
+    prefetch(links_.data(), links_.size());
+    prefetch(ends_.data(), ends_.size());
+    for (const std::uint32_t end : ends_) prefetch_lines(end, 2);
+  }
+  void prefetch_for_pops(std::uint32_t step) const {
+    constexpr int kMostChunks = 128;
+    std::uint32_t end = ends_[step & (ends_.size() - 1)];
+    for (int chunks = 0; end != 0 && chunks < kMostChunks; end = links_[(end - 1) / kChunk], ++chunks)
+      prefetch_lines((end - 1) / kChunk * kChunk, kLines);
+  }
+
  private:
+  static constexpr std::size_t kLines = kChunk * sizeof(T) / kCacheLine;
+
+  [[gnu::always_inline]] void prefetch_lines(std::uint32_t first, std::size_t lines) const {
+#pragma GCC unroll 8
+    for (std::size_t line = 0; line < lines; ++line) {
+      // The compiler would drop a loop of nothing but its own prefetches.
+      asm volatile("prefetcht0 (%0)"
+                   :
+                   : "r"(std::bit_cast<std::uintptr_t>(items_.data() + first) + line * kCacheLine));
+    }
+  }
+
   [[gnu::noinline]] std::uint32_t chunk_after(std::uint32_t end) {
     if (free_ == 0) {
       MYELIN_CHECK(items_.size() < UINT32_MAX - kChunk);
@@ -70,6 +96,8 @@ class Buckets {
     }
     const std::uint32_t first = free_ - kChunk;
     free_ = std::exchange(links_[first / kChunk], end);
+    prefetch_lines(first, kLines / 2);
+    if (free_ != 0) prefetch_lines(free_ - kChunk, 1);
     return first;
   }
 

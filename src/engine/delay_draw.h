@@ -19,6 +19,7 @@ class DelayDraw {
   std::uint32_t operator()(std::uint32_t word, std::uint32_t count) const {
     if (is_uniform()) return choose(word, count);
     std::uint32_t delay = guide_[word >> kGuideShift];
+    delay += word > last_words_[delay] ? 1 : 0;  // which leaves the loop a branch that is seldom taken
     while (word > last_words_[delay]) ++delay;
     return delay;
   }

@@ -15,7 +15,7 @@ inline std::span<const NeuronId> spikes_among(std::span<const NeuronId> spikes, 
   const auto first_from = [&](NeuronId neuron) {
     const NeuronId* first = spikes.data();
     for (std::size_t count = spikes.size(); count > 1; count -= count / 2)
-      first += first[count / 2 - 1] < neuron ? count / 2 : 0;
+      first += count / 2 & -std::size_t{first[count / 2 - 1] < neuron};
     return first + (*first < neuron ? 1 : 0);
   };
   return {first_from(neurons.first), first_from(neurons.last)};

@@ -3,6 +3,7 @@
 #include <immintrin.h>
 
 #include <algorithm>
+#include <thread>
 #include <utility>
 
 namespace myelin {
@@ -12,6 +13,7 @@ constexpr std::uint64_t kShareMask = 0xffff;
 constexpr std::size_t kSharesForEach = 16;
 // A thread that waits longer may be keeping the one that it waits for off a core.
 constexpr Nanos kCrewPatience = 200 * kMicrosecond;
+constexpr Nanos kBeforeYielding = 25 * kMicrosecond;
 constexpr Nanos kBetweenLooksAround = 50 * kMicrosecond;
 constexpr Nanos kBetweenInvitations = 250 * kMicrosecond;
 
@@ -64,7 +66,7 @@ void Crew::await_helpers() {
   Nanos now = began;
   for (std::uint32_t seen = helped_; seen != left_to_helpers_; seen = helped_, now = host_.now()) {
     _mm_pause();
-    if (now - began < kCrewPatience) continue;
+    if (now - began < kCrewPatience / 2) continue;
     leader_sleeps_ = true;
     helped_.wait(seen);
     leader_sleeps_ = false;
@@ -132,7 +134,8 @@ void Crew::help(unsigned thread, const std::function<bool()>& has_better_to_do) 
       if (has_better_to_do()) break;
       looked_around = now;
     }
-    _mm_pause();
+    // It holds no share now, so losing its core delays nobody, and the leader may be waiting for that core.
+    now - idle_since < kBeforeYielding ? _mm_pause() : std::this_thread::yield();
   }
   seats_[seat].value = 0;
   --helpers_;
