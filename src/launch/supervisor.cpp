@@ -265,6 +265,13 @@ void Supervisor::check_start() {
 void Supervisor::check_going() {
   // A node that has refused the run has not got its synapse lists, so the modules might never be built.
   if (mode_ == Mode::kFound && startup_pending_ && !last_.refusal.empty()) throw RunError(last_.refusal);
+  // The leader reopened the run before it missed that member, and would wait for it for ever.
+  left_waiting_ = under_way_ && last_.led && last_.progress.reopening && !last_.progress.over() &&
+                  last_.absent.size() == 1 && std::ranges::count(attempt_.gone, last_.absent.front()) > 0;
+  if (left_waiting_) {
+    throw NeedsFounding("the input log is founded anew without " + last_.absent.front(),
+                        {attempt_.gone, true, attempt_.nodes_searched});
+  }
   // Only a founding looks for a module's state beyond its holders.
   const bool stuck = mode_ == Mode::kResume && last_.led && last_.progress.phase == Phase::kPreparing &&
                      lacks_state_ && last_.nodes_reachable != attempt_.nodes_searched;

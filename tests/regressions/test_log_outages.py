@@ -50,6 +50,19 @@ def test_a_command_resumes_by_itself_beside_a_disk_from_before_the_last_founding
         assert within(40, lambda: saved_if_any(cli, "run") > saved + 2000), cli.status("run")
 
 
+def test_the_operators_word_holds_for_a_member_that_the_leader_still_counted_at_the_reopening(cli):
+    lab = Lab(cli)
+    kill(begin_on_first_three(lab, ENDLESS))
+    assert within(PATIENCE_S, lambda: lab.has_three_voters("run"))
+    hung = lab.others(lab.leader("run"))[0]
+    # It passes for a voter for a few seconds yet.
+    inject(cli, lab.nodes[hung], "write", "delay_enter=600s", [lab.input_log(hung)])
+    cli.start("resume", "run", "--ticks", ENDLESS + 1, *without(hung))
+    assert within(PATIENCE_S, lambda: status_if_any(cli, "run").get("end") == ENDLESS + 1)
+    with promise():
+        assert within(PATIENCE_S, lambda: status_if_any(cli, "run").get("phase") == "running")
+
+
 def test_the_operators_word_holds_for_a_resume_that_finds_the_run_still_live(cli):
     lab = Lab(cli)
     kill(begin_on_first_three(lab, ENDLESS))
