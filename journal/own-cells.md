@@ -17,9 +17,31 @@ There are three layers. The setup stores the cell as written (`OwnCell`), with n
 `StepGraph` applies the method and fixes the order of the arithmetic, and belongs to the numerics version. `Program` only schedules that graph.
 Every operation rounds its own result, so fusing operations, or keeping conditions in masks, can change no bits.
 
-Nothing is fused yet. `region` for 3,000 ticks on one thread, on a machine with a load of 42 on 32 cores, took 2.35, 2.08 and 2.37 s with the built-in cell,
-and 2.60, 4.87 and 3.91 s as equations. It fired 2,511,953 and 2,512,335 spikes. What is left to gain: a pass over the tile for each operation, a second
-pass that stores each result, an array of arrivals for each receptor that could be scratch memory, and an array for the time since the last spike.
+## An accumulator in registers
+
+The first interpreter (1912624) made a pass over the tile for each operation: two loads, a store and four additions of pointers for one useful instruction.
+
+| Option | |
+|---|---|
+| Fused pairs and triples of operations | Their number grows with the square or cube of the operations, and each still stores its result. Not built |
+| **An accumulator of 16 vectors, or 8 with AVX2** | An operation is one instruction a vector, with its operand from memory. Only values that are read twice are stored. Built (197e0c0), with the same digests |
+
+In s a second on one thread:
+
+| | passes | accumulator | built-in cell |
+|---|---|---|---|
+| `region`, idle Zen 3, through `myelin run`, medians of six in turn | 1.75 (1.71 to 1.82) | 1.55 (1.45 to 1.75) | 1.15 (1.11 to 1.27) |
+| 4,000 Hodgkin-Huxley cells, the same | 1.00 (0.95 to 1.02) | 0.86 (0.82 to 1.04) | |
+| 200,000 of them | 54 (53 to 55) | 52 (49 to 59) | |
+| `region`, busy Zen 5, the engine's median tick, twice | 0.86, 0.81 | 0.68, 0.61 | 0.52, 0.52 |
+| 4,000 Hodgkin-Huxley cells, the same | 0.49, 0.43 | 0.29, 0.28 | |
+| the same with AVX2 only | 0.65, 0.64 | 0.50, 0.49 | |
+
+So `region` as equations takes 1.2 to 1.3 times the built-in cell's time with AVX-512, and 1.34 on the Zen 3, where the aim was 1.25. I expected three times as fast for plain operations.
+With AVX2 an instruction is decoded for 64 cells and not 256, which costs much of the gain. Why the Zen 3 gains less again is not traced; a guess is that it mispredicts the one indirect jump.
+Half of a Hodgkin-Huxley step is now `exp` and `exprel`. A leaky cell goes through six arrays where the built-in one has three: the arrivals of each receptor, and the time since the last spike, have their own.
+
+Brian2's C++ standalone took 4.7 s a second in single precision and 4.5 in double for the 4,000 cells, and 311 and 257 for the 200,000. The passes took 0.57 and 38 in turn with it, once, on the busy Zen 5, at the same rates within 3%.
 
 ## Single precision, with two exceptions
 
