@@ -40,6 +40,11 @@ void Participant::receive(Peer from, Message& message) {
   if (std::holds_alternative<msg::Frames>(message) || std::holds_alternative<msg::Subscribe>(message))
     return port_.forward(from, std::move(message));
   context_.count_received(from);
+  if (std::holds_alternative<msg::Consensus>(message)) {
+    log_heard_at_ = context_.now;
+  } else if (!std::holds_alternative<msg::Offers>(message)) {
+    copies_due_at_ = INT64_MIN;
+  }
   std::visit(Overloaded{
                  [&](const msg::Read& read) { server_.receive(from, read); },
                  [&](msg::Offers& offers) { member_.receive(from, offers); },
@@ -168,6 +173,7 @@ void Participant::poll_reserves(bool memory_is_short) {
 void Participant::hear_own_ledger() {
   const Ledger& ledger = member_.ledger();
   if (std::exchange(ledger_saved_, ledger.progress().saved) == ledger.progress().saved) return;
+  copies_due_at_ = INT64_MIN;
   for (auto& [module, copy] : copies_) copy.hear(ledger.digests_for(module, context_.self));
 }
 
@@ -184,6 +190,18 @@ Nanos Participant::poll() {
   return context_.now;
 }
 
+// Every seal gives a member several turns, in most of which its copies have nothing to do. With many copies,
+// looking was most of its time.
+bool Participant::copies_may_wait() {
+  constexpr std::size_t kFewCopies = 4;
+  constexpr Nanos kLongestWait = 2 * kTickLength;
+  const bool is_sealing =
+      context_.run->options.paced && context_.running() && context_.now - kLongestWait < log_heard_at_;
+  if (is_sealing && copies_.size() > kFewCopies && !context_.reached(copies_due_at_)) return true;
+  copies_due_at_ = context_.now + kLongestWait;
+  return false;
+}
+
 void Participant::poll_parts() {
   roster_.poll();
   if (member_.membership() != nullptr && member_.membership()->newcomer_is_stored())
@@ -193,6 +211,7 @@ void Participant::poll_parts() {
   member_.poll();
   hear_own_ledger();
   port_.follow(member_.ledger());
+  if (!report_due && copies_may_wait()) return port_.flush();
   follow_placement();
   const bool disk_lags =
       std::ranges::any_of(copies_, [](const auto& entry) { return entry.second.disk_lags(); });

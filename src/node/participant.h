@@ -60,6 +60,7 @@ class Participant {
   Copy& open_copy(ModuleId module);
   void follow_placement();
   void poll_parts();
+  bool copies_may_wait();
   void poll_copies(Tick limit, bool memory_is_short);
   void poll_reserves(bool memory_is_short);
   bool lacks_memory_for_tails();
@@ -90,6 +91,8 @@ class Participant {
   OutcomeVersion stored_outcome_{-1, 0};
   std::optional<std::int64_t> recalled_entries_;  // of the outcome on disk at the start, once that is read
   Tick ledger_saved_ = 0;
+  Nanos log_heard_at_ = INT64_MIN;  // from another member
+  Nanos copies_due_at_ = INT64_MIN;
   unsigned outcome_writes_ = 0;  // under way
   bool disk_failing_ = false;
   Lifeline lifeline_;
