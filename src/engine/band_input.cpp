@@ -108,8 +108,8 @@ void BandInput::admit(Step first, std::uint32_t steps) {
   burst.fetch();
   for (const WaitingSynapses& waiting : waiting_) {
     if (all_spikes < kSpikesWorthPrefetching) break;
-    waiting.subrows.prefetch_for_pushes();
-    waiting.words.prefetch_for_pushes();
+    waiting.subrows.prefetch_for_pushes(first);
+    waiting.words.prefetch_for_pushes(first);
     prefetch(waiting.streams.data(), waiting.streams.size());
   }
   for (const auto& [strip, spikes, due] : arrivals) put_in_buckets(*strip, spikes, due);

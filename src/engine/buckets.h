@@ -61,11 +61,12 @@ class Buckets {
   }
 
   // In a large module all this has left the cache since the last round.
-  void prefetch_for_pushes() const {
+  void prefetch_for_pushes(std::uint32_t step) const {
+    constexpr std::size_t kLikeliestSteps = 128;
     if (links_.empty()) return;
     prefetch(links_.data(), links_.size());
-    prefetch(ends_.data(), ends_.size());
-    for (const std::uint32_t end : ends_) prefetch_lines(end, 2);
+    for (std::size_t later = 0; later < std::min(ends_.size(), kLikeliestSteps); ++later)
+      prefetch_lines(ends_[(step + later) & (ends_.size() - 1)], 1);
   }
   void prefetch_for_pops(std::uint32_t step) const {
     constexpr int kMostChunks = 128;

@@ -12,13 +12,13 @@ namespace myelin::engine {
 // Of ascending spikes. The search has no branches, which would be mispredicted half the time.
 inline std::span<const NeuronId> spikes_among(std::span<const NeuronId> spikes, NeuronRange neurons) {
   if (spikes.empty()) return {};
-  const auto first_from = [&](NeuronId neuron) {
-    const NeuronId* first = spikes.data();
-    for (std::size_t count = spikes.size(); count > 1; count -= count / 2)
-      first += count / 2 & -std::size_t{first[count / 2 - 1] < neuron};
-    return first + (*first < neuron ? 1 : 0);
-  };
-  return {first_from(neurons.first), first_from(neurons.last)};
+  const NeuronId* first = spikes.data();
+  const NeuronId* last = first;
+  for (std::size_t count = spikes.size(); count > 1; count -= count / 2) {
+    first += count / 2 & -std::size_t{first[count / 2 - 1] < neurons.first};
+    last += count / 2 & -std::size_t{last[count / 2 - 1] < neurons.last};
+  }
+  return {first + (*first < neurons.first ? 1 : 0), last + (*last < neurons.last ? 1 : 0)};
 }
 
 // One module's spikes that are still on their way along some synapse, by the steps of the module that takes

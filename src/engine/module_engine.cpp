@@ -26,6 +26,17 @@ unsigned slices_for(const EngineOptions& options) {
   return options.threads <= 1 ? 1 : std::bit_ceil(std::max(2U, wanted));
 }
 
+// Threads that meet after every round wait for the longest slice. Banded bundles cost no more in short ones.
+std::vector<NeuronRange> cut_into_slices(const Model& model, const ModuleWiring& wiring,
+                                         const SlotLayout& layout, const EngineOptions& options) {
+  const auto is_banded = [&](std::uint32_t index) {
+    return model.projections[index].is_redrawn() && !model.projections[index].plasticity;
+  };
+  const bool by_band =
+      layout.module().steps > 1 && options.threads > 1 && std::ranges::all_of(wiring.projections, is_banded);
+  return layout.cut(by_band ? layout.bands() : slices_for(options));
+}
+
 std::vector<CellGroup> build_groups(const Model& model, ModuleId module, const SlotLayout& layout,
                                     CellState& state, std::uint32_t numerics) {
   std::vector<CellGroup> groups(model.modules[module].populations.size());
@@ -47,7 +58,7 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
       threads_(std::max(options.threads, 1U)),
       steps_(model.module_of(module).steps),
       layout_(model.module_of(module), model.part(module).neurons),
-      slots_of_slices_(layout_.cut(slices_for(options))),
+      slots_of_slices_(cut_into_slices(model, wiring.modules[module], layout_, options)),
       state_(model.module_of(module), layout_, is_settable(model, model.part(module).module)),
       groups_(build_groups(model, model.part(module).module, layout_, state_, numerics_)),
       sources_(model, model.part(module)),

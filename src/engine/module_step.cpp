@@ -65,7 +65,8 @@ void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& para
          pieces = proceed_in_round())
       share_out(pieces, [this](std::size_t piece) { work(piece); });
     if (steps_ > 1) {
-      share_out(slices_.size(), [this](std::size_t slice) { advance_round(slices_[slice]); });
+      // A round is too short for a slice to change threads, which `parallel` can see to.
+      parallel.for_each(slices_.size(), [this](std::size_t slice) { advance_round(slices_[slice]); });
     } else if (threads > 1) {
       share_out(slices_.size(), [this](std::size_t slice) { advance(tick_, slice); });
     } else {

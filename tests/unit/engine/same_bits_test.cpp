@@ -57,11 +57,12 @@ std::set<std::string> instruction_sets() {
 // As many threads as a test chooses.
 struct SomeThreads final : Parallel {
   void for_each(std::size_t count, const std::function<void(std::size_t)>& body) override {
-    EXPECT_LE(count, threads);
+    EXPECT_TRUE(count <= threads || takes_slices) << count;
     Threads().for_each(count, body);
   }
   unsigned width() const override { return threads; }
   unsigned threads = 64;
+  bool takes_slices = false;  // as it must for modules with several steps
 };
 
 // Against plain steps on one thread, with chance deciding the number of threads in each step, and
@@ -70,6 +71,7 @@ void expect_same_bits_however_divided(const Model& model, Tick first_tick, std::
   std::mt19937_64 random(seed);
   Serial serial;
   SomeThreads some;
+  some.takes_slices = std::ranges::max(model.modules, {}, &ModuleSpec::steps).steps > 1;
   Lockstep plain(model, {first_tick, 1}, serial, serial);
   Lockstep divided(model, {first_tick, 7}, serial, some);
   const auto step_with_any_samples = [&](Lockstep& run) {
