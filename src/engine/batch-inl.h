@@ -8,6 +8,7 @@
 #endif
 
 #include "engine/packing-inl.h"
+#include "engine/shuffle-inl.h"
 #include "engine/supply-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -70,6 +71,65 @@ auto batch_filler(std::uint32_t usual_subrow) {
   return usual_subrow <= 64 ? fill_batch<Supply, 64> : fill_batch<Supply, 0>;
 }
 
+// As fill_batch(), but the cursor counts places.
+inline HWY_NOINLINE std::size_t fill_shuffled(const Subrows& subrows, Cursor& cursor, Batch& batch) {
+  static_assert(Shuffle::kPlacesAtOnce <= kPiece);
+  const Bundle& bundle = subrows.bundle;
+  const std::uint32_t width = bundle.slots_of_strip(subrows.strip).size();
+  const auto usual_of = [&](std::uint32_t trials) {
+    const double mean = trials * bundle.shuffle.probability / bundle.rows_per_source;
+    return mean < 96 ? usual_size(mean) : 0;
+  };
+  const std::uint32_t usual_places = usual_of(1U << Shuffle::bits_for(width));
+  const std::uint32_t usual_words = usual_of(width);
+  const bool needs_words = bundle.is_queued() || bundle.weights.are_drawn();
+  RedrawnSupply supply(subrows);
+  Permuter permuter(width);
+  std::array<std::uint32_t, kKeysAtOnce> found;
+  alignas(64) std::array<Shuffle::Keys, kKeysAtOnce> keys;
+  const std::uint32_t rows = subrows.rows.size();
+  std::uint32_t done = cursor.done;
+  std::size_t filled = 0;
+  for (std::uint32_t first = cursor.index; first < rows; first += kKeysAtOnce) {
+    const std::size_t count =
+        draw_keys(subrows, {first, std::min(first + kKeysAtOnce, rows)}, found.data(), keys.data());
+    for (std::size_t each = 0; each < count; ++each, done = 0) {
+      const NeuronRange places = bundle.shuffle.places(supply.size(found[each]));
+      for (; done < places.size(); done += Shuffle::kPlacesAtOnce) {
+        if (filled >= kBatch) {
+          cursor = {found[each], done};
+          return filled;
+        }
+        const NeuronRange piece = {places.first + done,
+                                   std::min(places.first + done + Shuffle::kPlacesAtOnce, places.last)};
+        std::uint16_t* const targets = batch.targets + filled;
+        const std::uint32_t size = permuter.append(keys[each], piece, usual_places, targets) - targets;
+        if (needs_words) supply.write(found[each], done, size, std::max(size, usual_words), batch, filled);
+        filled += size;
+      }
+    }
+  }
+  cursor = {rows};
+  return filled;
+}
+
+// Makes the targets of a converging bundle into places in its sums. A word's high half draws the wait.
+inline HWY_NOINLINE void add_waits(const Subrows& subrows, Batch& batch, std::size_t size) {
+  const std::uint32_t waits = subrows.bundle.waits;
+  const std::uint32_t width = subrows.bundle.slots_of_strip(subrows.strip).size();
+#if HWY_TARGET <= HWY_SSE4
+  for (std::size_t at = 0; at < size; at += kHalves) {
+    const Halves high = hn::ConcatOdd(kHalf, hn::BitCast(kHalf, hn::Load(kWord, batch.words + at + kWidth)),
+                                      hn::BitCast(kHalf, hn::Load(kWord, batch.words + at)));
+    const Halves later = hn::MulHigh(high, hn::Set(kHalf, waits)) * hn::Set(kHalf, width);
+    hn::Store(hn::Load(kHalf, batch.targets + at) + later, kHalf, batch.targets + at);
+  }
+#else
+  for (std::size_t at = 0; at < size; ++at)
+    batch.targets[at] += ((batch.words[at] >> 16U) * waits >> 16U) * width;
+#endif
+}
+
 // Fetches what the batch that starts at row `index` will read.
 template <bool kListed>
 HWY_NOINLINE void fetch_batch(const Subrows& subrows, std::size_t index) {
@@ -86,7 +146,8 @@ template <class Take>
 std::uint64_t for_each_batch(const Subrows& subrows, const Take& take) {
   const Bundle& bundle = subrows.bundle;
   const bool listed = bundle.weights.kind == Weights::Kind::kListed;
-  const auto fill = !bundle.is_stored()      ? batch_filler<RedrawnSupply>(bundle.usual_subrow)
+  const auto fill = bundle.is_shuffled()     ? fill_shuffled
+                    : !bundle.is_stored()    ? batch_filler<RedrawnSupply>(bundle.usual_subrow)
                     : bundle.stored.narrowed ? batch_filler<NarrowedSupply>(bundle.usual_subrow)
                     : listed                 ? batch_filler<StoredSupply<true>>(bundle.usual_subrow)
                                              : batch_filler<StoredSupply<false>>(bundle.usual_subrow);
@@ -99,6 +160,7 @@ std::uint64_t for_each_batch(const Subrows& subrows, const Take& take) {
   while (cursor.index < subrows.rows.size()) {
     const std::size_t size = fill(subrows, cursor, batch);
     if (fetches && cursor.index < subrows.rows.size()) fetch(subrows, cursor.index);
+    if (bundle.converges && !bundle.is_redrawn()) add_waits(subrows, batch, size);
     take(batch, size);
     total += size;
   }

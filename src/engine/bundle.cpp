@@ -28,7 +28,8 @@ double choose_strips(Bundle& bundle, const SlotLayout& layout, double degree,
   const auto subrow = [&] { return degree / bundle.rows_per_source * bundle.strip_share(); };
   const auto wants_more = [&] {
     if (2 * bundle.strip_width > kWidestStrip) return subrow() < kLeastSubrow;
-    return subrow() < kWorthwhileSubrow || bundle.is_queued();  // the ends of all queues must stay in cache
+    // The ends of all queues must stay in cache.
+    return subrow() < kWorthwhileSubrow || (bundle.is_queued() && !bundle.converges);
   };
   while (wants_more() && bundle.strip_share() < 1 && 2 * bundle.strip_width <= widest) {
     bundle.strip_bands *= 2;
@@ -66,8 +67,9 @@ struct Subset {
   std::size_t band = 0;  // of a list's weights
 };
 
-Subset all_drawn(const Projection& projection) {
-  return {projection.synapses(), weights_of(projection.weight), projection.min_delay, projection.max_delay};
+Subset all_drawn(const Projection& projection, std::uint32_t numerics) {
+  return {projection.synapses(), weights_of(projection.weight, numerics), projection.min_delay,
+          projection.max_delay};
 }
 
 std::vector<Subset> subsets_of_list(const Projection& projection, const SynapseList& list,
@@ -89,8 +91,22 @@ std::vector<Subset> subsets_of_list(const Projection& projection, const SynapseL
   return subsets;
 }
 
+// Whether sums for all delays fit the cache, and cost less to move on than a visit for each delay would.
+bool converges(const Projection& projection, const Bundle& bundle) {
+  constexpr double kLeastSourcesForTarget = 8;
+  constexpr double kLeastInputsByDelay = 64;  // of a target
+  constexpr double kLeastSynapses = 65'536;
+  constexpr double kLongestRow = 128;
+  const double sums = 1.0 * bundle.targets.size() * bundle.delays();
+  return projection.rule != Rule::kList && !projection.normal_delay && bundle.delays() > 1 &&
+         sums <= kWidestStrip && bundle.sources.size() >= kLeastSourcesForTarget * bundle.targets.size() &&
+         projection.synapses() >= std::max(kLeastInputsByDelay * sums, kLeastSynapses) &&
+         bundle.degree <= kLongestRow * bundle.delays();
+}
+
 // Everything but the synapses.
-Bundle outline(const Projection& projection, const Subset& subset, const SlotLayout& layout, const Key& key) {
+Bundle outline(const Projection& projection, const Subset& subset, const SlotLayout& layout, const Key& key,
+               std::uint32_t numerics = kNumericsVersion) {
   Bundle bundle{.source_module = projection.from.module,
                 .sources = extent(projection.from),
                 .targets = layout.slots_of(projection.to),
@@ -107,7 +123,9 @@ Bundle outline(const Projection& projection, const Subset& subset, const SlotLay
   // The table grows with the steps in a tick, and the queues do not.
   const bool is_sparse = choose_strips(bundle, layout, degree, widest) < kLeastSubrow &&
                          degree <= kMostQueuedDegree * layout.module().steps;
-  if (is_sparse || std::uint64_t{bundle.sources.size()} * bundle.delays() > UINT32_MAX) {
+  if (numerics >= 3 && Shuffle::suits(projection)) bundle.shuffle.probability = projection.probability;
+  bundle.converges = numerics >= 3 && layout.module().steps == 1 && converges(projection, bundle);
+  if (is_sparse || bundle.converges || std::uint64_t{bundle.sources.size()} * bundle.delays() > UINT32_MAX) {
     std::swap(bundle.rows_per_source, bundle.waits);
     choose_strips(bundle, layout, degree);
   }
@@ -155,7 +173,7 @@ std::vector<Bundle> outline_bundles(const Projection& projection, const SlotLayo
   std::vector<Bundle> bundles;
   if (projection.synapses() == 0) return bundles;
   if (projection.rule != Rule::kList) {
-    bundles.push_back(outline(projection, all_drawn(projection), layout, {}));
+    bundles.push_back(outline(projection, all_drawn(projection, kNumericsVersion), layout, {}));
     return bundles;
   }
   for (const Subset& subset : subsets_of_list(projection, projection.list, WeightBands(projection.list)))
@@ -164,13 +182,13 @@ std::vector<Bundle> outline_bundles(const Projection& projection, const SlotLayo
 }
 
 std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const SlotLayout& layout,
-                                  Parallel& parallel, const SynapseLists* apart) {
+                                  Parallel& parallel, const SynapseLists* apart, std::uint32_t numerics) {
   const Projection& projection = model.projections.at(index);
   std::vector<Bundle> bundles;
   if (projection.synapses() == 0) return bundles;
   const Key key = weight_key(model, index, Purpose::kSynapses);
   if (projection.rule != Rule::kList) {
-    bundles.push_back(outline(projection, all_drawn(projection), layout, key));
+    bundles.push_back(outline(projection, all_drawn(projection, numerics), layout, key, numerics));
     connect_own(projection, layout, bundles.back(), parallel,
                 [&](Bundle& bundle) { connect_by_rule(model, index, bundle, parallel); });
     return bundles;
@@ -179,7 +197,7 @@ std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const
   const SynapseList& list = projection.rows_apart == 0 ? projection.list : apart->at(index);
   const WeightBands bands(list);
   for (const Subset& subset : subsets_of_list(projection, list, bands)) {
-    bundles.push_back(outline(projection, subset, layout, key));
+    bundles.push_back(outline(projection, subset, layout, key, numerics));
     connect_own(projection, layout, bundles.back(), parallel,
                 [&](Bundle& bundle) { connect_listed(list, bands, subset.band, bundle, parallel); });
   }
@@ -189,14 +207,14 @@ std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const
 // Those that are too small for all threads to share are built side by side.
 std::vector<std::vector<Bundle>> build_bundles(const Model& model, std::span<const std::uint32_t> projections,
                                                const SlotLayout& layout, Parallel& parallel,
-                                               const SynapseLists* apart) {
+                                               const SynapseLists* apart, std::uint32_t numerics) {
   std::vector<std::vector<Bundle>> bundles(projections.size());
   std::vector<std::size_t> small;
   double work = 0;
   for (std::size_t index = 0; index < projections.size(); ++index) {
     const double synapses = model.projections.at(projections[index]).synapses();
     if (synapses >= kSynapsesInPart * parallel.width()) {
-      bundles[index] = build_bundles(model, projections[index], layout, parallel, apart);
+      bundles[index] = build_bundles(model, projections[index], layout, parallel, apart, numerics);
       continue;
     }
     small.push_back(index);
@@ -205,7 +223,7 @@ std::vector<std::vector<Bundle>> build_bundles(const Model& model, std::span<con
   for_each_part(small.size(), work, parallel, [&](NeuronRange part) {
     Serial serial;
     for (const std::size_t index : std::span(small).subspan(part.first, part.size()))
-      bundles[index] = build_bundles(model, projections[index], layout, serial, apart);
+      bundles[index] = build_bundles(model, projections[index], layout, serial, apart, numerics);
   });
   return bundles;
 }

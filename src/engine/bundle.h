@@ -7,7 +7,8 @@
 //
 // Few synapses with many delays would leave most subrows empty. Such a bundle is *queued*: it has one row for
 // each source, produced after the least delay, and each synapse then waits in a queue for the rest of its
-// own.
+// own. A queued bundle *converges* if many sources reach few targets. Its synapses then wait in sums, as
+// sliding_sums.h says.
 //
 // At steps under a tick, most redrawn bundles are *banded*: their strips are single bands, and their table
 // has a source's delays in one strip side by side. See band_input.h.
@@ -18,6 +19,7 @@
 #include "base/parallel.h"
 #include "engine/buffer.h"
 #include "engine/delay_draw.h"
+#include "engine/shuffle.h"
 #include "engine/slot_layout.h"
 #include "engine/subrow_table.h"
 #include "engine/weights.h"
@@ -76,6 +78,7 @@ struct Bundle {
   // One of these two is 1, and the other is the number of delays.
   std::uint32_t rows_per_source = 1;
   std::uint32_t waits = 1;
+  bool converges = false;
   std::uint32_t strip_bands = 1;  // a power of two
   std::uint32_t strip_width = 0;
   // If it is banded, the strip_bands that it would have otherwise. Plastic synapses are kept in such strips.
@@ -91,10 +94,14 @@ struct Bundle {
   DelayDraw delay_draw;
   SubrowTable subrows;
   StoredSynapses stored;
+  Shuffle shuffle;
   Receptors receptors;
 
   bool is_stored() const { return !stored.first.empty(); }
   bool is_banded() const { return unbanded_strip_bands != 0; }
+  bool is_shuffled() const { return shuffle.probability > 0; }
+  // Whether a synapse's target comes from the same word as its weight.
+  bool is_redrawn() const { return !is_stored() && !is_shuffled(); }
   bool is_queued() const { return waits > 1; }
   bool has_equal_rows() const { return delay_draw.is_uniform() || rows_per_source == 1; }
   std::uint32_t delays() const { return rows_per_source * waits; }
@@ -146,10 +153,11 @@ void for_each_part(std::uint32_t count, double work, Parallel& parallel,
 std::vector<Bundle> outline_bundles(const Projection& projection, const SlotLayout& layout);
 // A bundle that misses the layout's own slots has all of its strips, and no synapses.
 std::vector<Bundle> build_bundles(const Model& model, std::uint32_t projection, const SlotLayout& layout,
-                                  Parallel& parallel, const SynapseLists* apart = nullptr);
+                                  Parallel& parallel, const SynapseLists* apart = nullptr,
+                                  std::uint32_t numerics = kNumericsVersion);
 // The bundles of each of several projections.
 std::vector<std::vector<Bundle>> build_bundles(const Model& model, std::span<const std::uint32_t> projections,
                                                const SlotLayout& layout, Parallel& parallel,
-                                               const SynapseLists* apart);
+                                               const SynapseLists* apart, std::uint32_t numerics);
 
 }  // namespace myelin::engine

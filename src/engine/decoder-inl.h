@@ -27,7 +27,8 @@ class Decoder {
   HWY_INLINE Decoder(const Subrows& subrows, const Batch& batch)
       : draw_(subrows.bundle.weights, subrows.shift),
         batch_(batch),
-        width_(subrows.bundle.slots_of_strip(subrows.strip).size()),
+        width_(subrows.bundle.slots_of_strip(subrows.strip).size() *
+               (subrows.bundle.converges ? subrows.bundle.waits : 1)),
         constant_(subrows.bundle.weights.largest << subrows.shift) {
 #pragma GCC unroll 4
     for (std::size_t first = 0; first < kLead; first += kWidth) draw_(words_at(first));

@@ -311,7 +311,7 @@ PartialSums* Delivery::sum(const Pass& pass, const Window& window, NeuronRange s
                          to->carries, upcoming, wanted};
     const Inflow& inflow = inflows_[strip.inflow];
     const std::uint64_t summed = inflow.route.sum(due, strip.strip, items, inflow.shift, sums);
-    if (summed == 0) to->touched = before;
+    if (summed == 0 && !inflow.bundle.converges) to->touched = before;
     if (strip.counted && std::max(strip.slots.first, window.first_own) >= slots.first) events += summed;
   }
   if (partial == nullptr || !is_empty(partial->touched)) return partial;

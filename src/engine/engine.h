@@ -124,6 +124,7 @@ std::string instruction_set();
 
 // Visits a projection's synapses exactly as a run begins with them, a batch at a time.
 void for_each_synapse(const Model& model, std::uint32_t projection,
-                      const std::function<void(std::span<const Synapse>)>& visit);
+                      const std::function<void(std::span<const Synapse>)>& visit,
+                      std::uint32_t numerics = kNumericsVersion);
 
 }  // namespace myelin

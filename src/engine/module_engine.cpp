@@ -89,7 +89,7 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
   }
   histories_.resize(links_.size() + 1);
   const std::vector<std::uint32_t>& projections = wiring.modules[module].projections;
-  auto built = build_bundles(model, projections, layout_, parallel, options.lists);
+  auto built = build_bundles(model, projections, layout_, parallel, options.lists, numerics_);
   const auto origins_of = [&](const Group& group) {
     std::vector<InputChannels::Origin> origins;
     for (const Share& sources : shares_of(model, group)) {

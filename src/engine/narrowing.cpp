@@ -43,8 +43,9 @@ void for_each_run(const Bundle& bundle, std::uint32_t source, NeuronRange own, c
 
 bool can_be_narrowed(const Projection& projection, const Bundle& bundle, const SlotLayout& layout) {
   const Rule rule = projection.rule;
-  const bool targets_ascend =
-      rule == Rule::kAllToAll || rule == Rule::kProbability || rule == Rule::kFixedIndegree;
+  const bool targets_ascend = rule == Rule::kAllToAll ||
+                              (rule == Rule::kProbability && !bundle.is_shuffled()) ||
+                              rule == Rule::kFixedIndegree;
   const bool one_lag = projection.to.ranges.size() == 1;
   // At finer steps each slice sums alone, and all would count the same narrowed events.
   return layout.module().steps == 1 && targets_ascend && one_lag && !bundle.is_queued() &&

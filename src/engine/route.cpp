@@ -40,7 +40,10 @@ Route::Route(const Bundle& bundle, const History& history, Step lag, unsigned th
       rows_in_word_(sums_ahead_ ? 0 : rows_worth_keeping(bundle)) {
   if (!has_queues()) return;
   lane_busy_until_.resize(lanes_for(bundle, threads), -1);
-  if (!sums_ahead_) queues_.resize(lane_busy_until_.size() * bundle.strips * bundle.waits);
+  while (bundle.converges && sliding_.size() < lane_busy_until_.size() * bundle.strips)
+    sliding_.emplace_back(bundle, sliding_.size() % bundle.strips);
+  if (!sums_ahead_ && !bundle.converges)
+    queues_.resize(lane_busy_until_.size() * bundle.strips * bundle.waits);
   while (sums_ahead_ && rings_.size() < lane_busy_until_.size()) rings_.emplace_back(bundle);
 }
 
@@ -48,8 +51,8 @@ Cost Route::row_cost(std::uint32_t strip) const {
   const double synapses = bundle_->degree / bundle_->rows_per_source * bundle_->slots_of_strip(strip).size() /
                           bundle_->targets.size();
   if (sums_ahead_) return 2 * kCacheMissCost + waits_ * (2 * kSubrowCost + static_cast<Cost>(synapses));
-  return kSubrowCost + (bundle_->is_stored() ? kCacheMissCost : 0) +
-         static_cast<Cost>(synapses * (bundle_->is_queued() ? kQueuedEventCost : 1));
+  return kSubrowCost + (bundle_->is_redrawn() ? 0 : kCacheMissCost) +
+         static_cast<Cost>(synapses * (bundle_->is_queued() && !bundle_->converges ? kQueuedEventCost : 1));
 }
 
 Cost Route::locating_cost() const {
@@ -113,8 +116,8 @@ DueRows Route::choose_lanes(Step step, unsigned threads) {
   const std::uint32_t rows = end_ - head_;
   const std::uint32_t slots = bundle_->slots_of_strip(0).size();
   // A ring is likely to be in another core's cache.
-  const Cost least =
-      kLeastLaneCost + (sums_ahead_ ? 4 * waits_ * cost_of_sharing(slots) : cost_of_own_sums(slots));
+  const Cost least = kLeastLaneCost + (sums_ahead_ || bundle_->converges ? 4 * waits_ * cost_of_sharing(slots)
+                                                                         : cost_of_own_sums(slots));
   const std::uint32_t filled = std::min<Cost>(lanes_for(*bundle_, threads), rows * row_cost(0) / least + 1);
   if (rows != 0) std::fill_n(lane_busy_until_.begin(), filled, step + waits_ - 1);
   const std::uint32_t lanes =
@@ -212,6 +215,12 @@ std::vector<Event>& Route::advance_queues(const DueRows& due, std::uint32_t stri
   return ring[due.now];
 }
 
+std::uint64_t Route::advance_sliding(const DueRows& due, std::uint32_t strip, std::uint32_t lane, int shift) {
+  SlidingSums& sums = sliding_[lane * bundle_->strips + strip];
+  sums.slide();
+  return lane < due.filled_lanes ? sums.add(subrows(due, strip, rows_of_lane(due, lane), shift)) : 0;
+}
+
 SumRing& Route::advance_ring(const DueRows& due, std::uint32_t lane, int shift) {
   if (lane < due.filled_lanes) {
     const NeuronRange rows = rows_of_lane(due, lane);
@@ -225,6 +234,11 @@ std::uint64_t Route::sum(const DueRows& due, std::uint32_t strip, NeuronRange it
   if (!has_queues()) return sum_subrows(subrows(due, strip, items, shift), to);
   std::uint64_t events = 0;
   for (std::uint32_t lane = items.first; lane < items.last; ++lane) {
+    if (bundle_->converges) {
+      events += advance_sliding(due, strip, lane, shift);
+      sliding_[lane * bundle_->strips + strip].give(to);
+      continue;
+    }
     if (sums_ahead_) {
       events += advance_ring(due, lane, shift).take(due.now, to);
       continue;
@@ -239,7 +253,8 @@ std::uint64_t Route::sum(const DueRows& due, std::uint32_t strip, NeuronRange it
 
 void Route::skip(const DueRows& due, std::uint32_t strip, int shift) {
   if (sums_ahead_) advance_ring(due, 0, shift).drop(due.now);
-  if (bundle_->is_queued()) advance_queues(due, strip, 0, shift).clear();
+  if (bundle_->converges) advance_sliding(due, strip, 0, shift);
+  if (!queues_.empty()) advance_queues(due, strip, 0, shift).clear();
 }
 
 void Route::reset() {
@@ -247,6 +262,7 @@ void Route::reset() {
   std::ranges::fill(arrivals_, 0);
   std::ranges::fill(lane_busy_until_, -1);
   for (std::vector<Event>& queue : queues_) queue.clear();
+  for (SlidingSums& sums : sliding_) sums.clear();
   for (SumRing& ring : rings_) {
     for (std::uint32_t place = 0; place < waits_; ++place) ring.drop(place);
   }

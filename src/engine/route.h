@@ -4,6 +4,7 @@
 
 #include "engine/history.h"
 #include "engine/loads.h"
+#include "engine/sliding_sums.h"
 #include "engine/sum_ring.h"
 
 namespace myelin::engine {
@@ -46,7 +47,8 @@ class Route {
   void advance(const DueRows& due, NeuronRange rows, Burst& burst);
   void locate(const DueRows& due, NeuronRange rows);
   // and then this for every part of the items in every strip. It adds the weights that are due, in a unit
-  // 2^shift times smaller than the bundle's, and returns their number.
+  // 2^shift times smaller than the bundle's, and returns their number. Those of a converging bundle count
+  // when their source's first delay is due.
   std::uint64_t sum(const DueRows& due, std::uint32_t strip, NeuronRange items, int shift,
                     const StripSums& to);
   // Or this, which drops what is due in a strip.
@@ -65,6 +67,7 @@ class Route {
   LocatedRows located(const DueRows& due);
   Subrows subrows(const DueRows& due, std::uint32_t strip, NeuronRange rows, int shift) const;
   std::vector<Event>& advance_queues(const DueRows& due, std::uint32_t strip, std::uint32_t lane, int shift);
+  std::uint64_t advance_sliding(const DueRows& due, std::uint32_t strip, std::uint32_t lane, int shift);
   SumRing& advance_ring(const DueRows& due, std::uint32_t lane, int shift);
 
   const Bundle* bundle_;
@@ -94,6 +97,7 @@ class Route {
   std::vector<Step> lane_busy_until_;
   std::vector<std::vector<Event>> queues_;  // by lane, strip and step
   std::vector<SumRing> rings_;              // or these, by lane
+  std::vector<SlidingSums> sliding_;        // or these, by lane and strip
 };
 
 }  // namespace myelin::engine

@@ -189,7 +189,10 @@ void connect_by_rule(const Model& model, std::uint32_t index, Bundle& bundle, Pa
       return connect_indegree(projection.count, key, projection_key(model, index, Purpose::kConnections, 1),
                               bundle, parallel);
     case Rule::kProbability:
-      return connect_with_probability(projection.probability, key, for_delays, work, bundle, parallel);
+      if (!bundle.is_shuffled())
+        return connect_with_probability(projection.probability, key, for_delays, work, bundle, parallel);
+      bundle.shuffle.key = projection_key(model, index, Purpose::kConnections, 1);
+      return deal_places(key, for_delays, bundle, parallel);
     case Rule::kAllToAll:
       return connect_all(for_delays, work, bundle, parallel);
     case Rule::kOneToOne:

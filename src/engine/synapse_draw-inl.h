@@ -7,6 +7,7 @@
 #endif
 
 #include <bit>
+#include <cmath>
 
 #include "engine/random.h"
 #include "engine/simd-inl.h"
@@ -40,6 +41,11 @@ constexpr std::size_t lane_of_choice(std::size_t lane) { return lane ^ ((lane ^ 
 
 // For values that fit. Highway's conversion spends four more instructions on those that do not.
 HWY_INLINE Words truncated(Floats values) { return {MYELIN_X86(cvttps_epi32)(values.raw)}; }
+
+HWY_INLINE Words nearest(Floats values) { return {MYELIN_X86(cvtps_epi32)(values.raw)}; }
+
+// Multiplies each half of a word as a fraction of 2^16.
+HWY_INLINE Words times_halves(Words a, Words b) { return {MYELIN_X86(mulhi_epu16)(a.raw, b.raw)}; }
 
 // Bell::at().
 class Bells {
@@ -85,6 +91,17 @@ constexpr std::size_t lane_of_choice(std::size_t lane) { return lane; }
 
 inline Words truncated(Floats values) { return hn::BitCast(kWord, hn::ConvertTo(kInt, values)); }
 
+inline Words nearest(Floats values) {
+  return each_lane(hn::BitCast(kWord, values),
+                   [](std::uint32_t bits) { return std::lrint(std::bit_cast<float>(bits)); });
+}
+
+inline Words times_halves(Words a, Words b) {
+  const Words low = hn::Set(kWord, 0xffff);
+  return hn::AndNot(low, hn::ShiftRight<16>(a) * hn::ShiftRight<16>(b)) |
+         hn::ShiftRight<16>((a & low) * (b & low));
+}
+
 class Bells {
  public:
   explicit Bells(const Bell& bell) : bell_(bell) {}
@@ -107,12 +124,16 @@ template <Kind kKind>
 class WeightDraw {
  public:
   // How many calls later the weights of some words come out.
-  static constexpr std::size_t kLag = kKind == Kind::kLognormal ? 4 : kKind == Kind::kNormal ? 1 : 0;
+  static constexpr std::size_t kLag = kKind == Kind::kLognormal ? 4
+                                      : kKind == Kind::kPower   ? 2
+                                      : kKind == Kind::kNormal  ? 1
+                                                                : 0;
 
   HWY_INLINE WeightDraw(const Weights& weights, int shift)
       : bells_(scaled(weights.bell, kKind == Kind::kBell ? shift : 0)),
-        middle_(
-            hn::Set(kWord, kKind == Kind::kBell ? static_cast<std::uint32_t>(weights.offset) << shift : 0)),
+        middle_(hn::Set(kWord, kKind == Kind::kBell ? static_cast<std::uint32_t>(weights.offset) << shift
+                                                    : weights.power.middle + kOctave)),
+        most_(hn::Set(kWord, weights.power.most + kOctave)),
         shifts_(hn::Set(kWord, shift)),
         slope_(splat(weights.slope)),
         offset_(splat(weights.offset + (kKind == Kind::kLognormal ? 0 : kRounder))),
@@ -123,12 +144,16 @@ class WeightDraw {
     const Words stirred = words * hn::Set(kWord, kStir);
     if constexpr (kKind == Kind::kBell) return middle_ + hn::BitCast(kWord, bells_.at(stirred));
     if constexpr (kKind == Kind::kUniform) return rounded(line(as_floats(hn::ShiftRight<8>(stirred))));
-    const Words weights = kKind == Kind::kNormal ? rounded(line(hn::ConvertTo(kFloat, bell_))) : lognormal();
+    const Words weights = kKind == Kind::kNormal  ? rounded(line(hn::ConvertTo(kFloat, bell_)))
+                          : kKind == Kind::kPower ? whole_power()
+                                                  : lognormal();
     bell_ = bells_.at(stirred);
     return weights;
   }
 
  private:
+  static constexpr std::uint32_t kOctave = 1U << 16U;
+
   static Bell scaled(Bell bell, int shift) {
     for (std::int16_t& factor : bell.pair_factors) factor = static_cast<std::int16_t>(factor << shift);
     return bell;
@@ -148,8 +173,21 @@ class WeightDraw {
     return weights;
   }
 
+  // The low halves go through the polynomial. The high ones are only multiplied by 65,535, which takes an
+  // octave off.
+  HWY_INLINE Words whole_power() {
+    const Words bits = times_halves(terms_ + hn::Set(kWord, Power::kTerms[2] - kOctave), octaves_);
+    const Words weights = nearest(hn::BitCast(kFloat, hn::ShiftLeft<7>(bits))) << shifts_;
+    octaves_ = hn::Min(middle_ + hn::BitCast(kWord, bell_), most_);
+    terms_ = times_halves(
+        times_halves(hn::Set(kWord, Power::kTerms[0]), octaves_) + hn::Set(kWord, Power::kTerms[1]),
+        octaves_);
+    return weights;
+  }
+
   Bells bells_;
   Words middle_;
+  Words most_;
   Words shifts_;
   Floats slope_;
   Floats offset_;
@@ -159,6 +197,8 @@ class WeightDraw {
   Floats exponent_ = splat(0);
   PowerOfTwo power_{splat(0), splat(0), splat(0)};
   Floats size_ = splat(0);
+  Words octaves_ = hn::Zero(kWord);
+  Words terms_ = hn::Zero(kWord);
 };
 
 }  // namespace myelin::engine::HWY_NAMESPACE

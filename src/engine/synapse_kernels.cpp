@@ -75,7 +75,8 @@ template <bool kStored, Kind kKind>
 HWY_NOINLINE void queue_batch(const Subrows& subrows, const Batch& batch, std::size_t size,
                               std::vector<Event>* queues, std::uint32_t now) {
   Decoder<kStored, kKind> decoder(subrows, batch);
-  const std::uint32_t waits = subrows.bundle.waits;
+  // The targets of a converging bundle tell their waits.
+  const std::uint32_t waits = subrows.bundle.converges ? 1 : subrows.bundle.waits;
   const DelayDraw& delays = subrows.bundle.delay_draw;
   const DelayDraw* uneven = waits == 1 || delays.is_uniform() ? nullptr : &delays;
   DecodedGroup group;
@@ -121,15 +122,17 @@ HWY_NOINLINE std::size_t sift(Batch& batch, std::size_t size, NeuronRange target
 template <bool kStored>
 constexpr std::array kSumBatch = {sum_batch<kStored, Kind::kConstant>,  sum_batch<kStored, Kind::kUniform>,
                                   sum_batch<kStored, Kind::kBell>,      sum_batch<kStored, Kind::kNormal>,
-                                  sum_batch<kStored, Kind::kLognormal>, sum_batch<true, Kind::kListed>};
+                                  sum_batch<kStored, Kind::kLognormal>, sum_batch<true, Kind::kListed>,
+                                  sum_batch<kStored, Kind::kPower>};
 template <bool kStored>
 constexpr std::array kQueueBatch = {
     queue_batch<kStored, Kind::kConstant>,  queue_batch<kStored, Kind::kUniform>,
     queue_batch<kStored, Kind::kBell>,      queue_batch<kStored, Kind::kNormal>,
-    queue_batch<kStored, Kind::kLognormal>, queue_batch<true, Kind::kListed>};
+    queue_batch<kStored, Kind::kLognormal>, queue_batch<true, Kind::kListed>,
+    queue_batch<kStored, Kind::kPower>};
 
 std::uint64_t sum(const Subrows& subrows, const StripSums& to) {
-  const bool stored = subrows.bundle.is_stored();
+  const bool stored = !subrows.bundle.is_redrawn();  // in the batch
   const auto kernel =
       (stored ? kSumBatch<true> : kSumBatch<false>)[static_cast<std::size_t>(subrows.bundle.weights.kind)];
   const std::uint32_t width = subrows.bundle.slots_of_strip(subrows.strip).size();
@@ -146,7 +149,7 @@ void sum_words(const Subrows& subrows, const Batch& batch, std::size_t size, con
 }
 
 void queue(const Subrows& subrows, std::vector<Event>* queues, std::uint32_t now) {
-  const bool stored = subrows.bundle.is_stored();
+  const bool stored = !subrows.bundle.is_redrawn();  // in the batch
   const auto kernel = (stored ? kQueueBatch<true>
                               : kQueueBatch<false>)[static_cast<std::size_t>(subrows.bundle.weights.kind)];
   for_each_batch(subrows,

@@ -33,9 +33,12 @@ void SynapseLister::append(const Bundle& bundle, NeuronId source) {
     if (found.reader.size(*found.sizes) == 0) continue;
     queue_subrows({bundle, strip, {&row, 1}, found}, queues_.data(), 0);
     const NeuronId first = bundle.slots_of_strip(strip).first - bundle.targets.first;
+    const std::uint32_t width = bundle.slots_of_strip(strip).size();
     for (std::uint32_t wait = 0; wait < bundle.waits; ++wait) {
-      const auto delay = static_cast<std::uint16_t>(bundle.min_delay + subrow / bundle.strips + wait);
-      for (const auto [target, weight] : queues_[wait]) {
+      for (const auto [place, weight] : queues_[wait]) {
+        const std::uint32_t later = bundle.converges ? place / width : wait;
+        const std::uint32_t target = bundle.converges ? place % width : place;
+        const auto delay = static_cast<std::uint16_t>(bundle.min_delay + subrow / bundle.strips + later);
         synapses_.push_back(
             {source, first + target, weight == 0 ? 0 : static_cast<float>(weight) * unit, delay});
       }
@@ -59,19 +62,23 @@ void visit_in_batches(NeuronRange sources, const std::function<void(std::span<co
 }  // namespace engine
 
 void for_each_synapse(const Model& model, std::uint32_t projection,
-                      const std::function<void(std::span<const Synapse>)>& visit) {
+                      const std::function<void(std::span<const Synapse>)>& visit, std::uint32_t numerics) {
   using namespace engine;
   apply_instruction_set_limit();
   const Projection& spec = model.projections.at(projection);
   const std::vector<Bundle> bundles = [&] {
     const FloatMode mode;
     Serial serial;
-    return build_bundles(model, projection, SlotLayout(model.modules[spec.to.module]), serial);
+    return build_bundles(model, projection, SlotLayout(model.modules[spec.to.module]), serial, nullptr,
+                         numerics);
   }();
   SynapseLister lister;
   visit_in_batches({0, spec.from.size()}, visit, [&](NeuronId source, std::vector<Synapse>& synapses) {
     const std::span<const Synapse> more = lister.of(bundles, source);
-    synapses.insert(synapses.end(), more.begin(), more.end());
+    const auto first = synapses.insert(synapses.end(), more.begin(), more.end());
+    if (more.empty() || !bundles.front().is_shuffled()) return;
+    std::ranges::sort(first, synapses.end(), {},
+                      [](const Synapse& each) { return std::uint64_t{each.delay} << 32U | each.target; });
   });
 }
 

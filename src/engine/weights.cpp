@@ -46,7 +46,7 @@ void set_line(Weights& weights, Kind kind, double offset, double slope, double r
   weights.slope = static_cast<float>(std::ldexp(slope, -weights.exponent));
 }
 
-void set_lognormal(Weights& weights, const Distribution& distribution) {
+void set_lognormal(Weights& weights, const Distribution& distribution, std::uint32_t numerics) {
   const double spread = log_deviation(distribution);
   const double middle = log(std::max(std::abs(distribution.a), 1e-100)) - spread * spread / 2;
   const double largest = exp(middle + kLognormalReach * spread);
@@ -55,6 +55,16 @@ void set_lognormal(Weights& weights, const Distribution& distribution) {
   set_unit(weights, largest, std::clamp(for_median, kWeightBits, kSummedWeightBits - 1));
   weights.offset = static_cast<float>(middle * std::numbers::log2e - weights.exponent);
   weights.slope = static_cast<float>(spread * std::numbers::log2e / weights.bell.deviation());
+  // In a narrower distribution, the errors of Power would show.
+  if (numerics < 3 || spread < 0.25 || spread > 2 || weights.exponent == kLeastExponent) return;
+  const std::optional<Bell> bell = Bell::with_deviation(spread * std::numbers::log2e * 0x1p16, 1e-4);
+  if (!bell) return;
+  const auto exponent_of = [&](double logarithm) {
+    return static_cast<std::int32_t>(rounded(logarithm * std::numbers::log2e - weights.exponent + 127, -16));
+  };
+  weights.kind = Kind::kPower;
+  weights.bell = *bell;
+  weights.power = {exponent_of(middle), exponent_of(middle + kLognormalReach * spread - 2e-4)};
 }
 
 void set_normal(Weights& weights, double mean, double deviation) {
@@ -86,7 +96,7 @@ double Bell::deviation() const {
 }
 
 // The four bytes must count about equally for the sum to be normal, but not exactly, or it would be coarse.
-std::optional<Bell> Bell::with_deviation(double deviation) {
+std::optional<Bell> Bell::with_deviation(double deviation, double tolerance) {
   const double even = deviation / std::sqrt(4 * kByteVariance);  // each byte's factor, were they equal
   const auto pair = static_cast<std::int16_t>(std::ceil(even / kUsualByteFactor));
   if (pair < 2) return std::nullopt;
@@ -100,7 +110,7 @@ std::optional<Bell> Bell::with_deviation(double deviation) {
       for (const std::uint8_t third : factors(other_pair, 0.88, 0.98)) {
         for (const std::uint8_t fourth : factors(other_pair, 1.04, 1.14)) {
           const Bell bell{{first, second, third, fourth}, {pair, other_pair}};
-          if (std::abs(bell.deviation() / deviation - 1) < 1e-5) return bell;
+          if (std::abs(bell.deviation() / deviation - 1) < tolerance) return bell;
         }
       }
     }
@@ -108,7 +118,7 @@ std::optional<Bell> Bell::with_deviation(double deviation) {
   return std::nullopt;
 }
 
-Weights weights_of(const Distribution& distribution) {
+Weights weights_of(const Distribution& distribution, std::uint32_t numerics) {
   const auto [kind, a, b] = distribution;
   Weights weights{.inhibitory = distribution.mean() < 0};
   if (kind == Distribution::Kind::kUniform && a != b) {
@@ -116,7 +126,7 @@ Weights weights_of(const Distribution& distribution) {
   } else if (kind == Distribution::Kind::kNormal && b != 0) {
     set_normal(weights, std::abs(a), b);
   } else if (kind == Distribution::Kind::kLognormal && b != 0) {
-    set_lognormal(weights, distribution);
+    set_lognormal(weights, distribution, numerics);
   } else {
     set_unit(weights, std::abs(a), kWeightBits);
   }

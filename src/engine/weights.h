@@ -4,7 +4,7 @@
 #include <array>
 #include <optional>
 
-#include "model/model.h"
+#include "engine/engine.h"
 
 namespace myelin::engine {
 
@@ -23,8 +23,8 @@ struct Bell {
   std::array<std::uint8_t, 4> byte_factors = {127, 113, 109, 121};
   std::array<std::int16_t, 2> pair_factors = {31, 33};
 
-  // With factors that give this deviation to within 1e-5, unless it is too small for whole numbers to do so.
-  static std::optional<Bell> with_deviation(double deviation);
+  // With factors that give this deviation, unless it is too small for whole numbers to do so.
+  static std::optional<Bell> with_deviation(double deviation, double tolerance = 1e-5);
 
   bool operator==(const Bell&) const = default;
   double deviation() const;
@@ -42,6 +42,16 @@ struct Bell {
 // the whole word, for the weight.
 inline constexpr std::uint32_t kStir = 0x9e3779b1;
 
+// A power of two in whole numbers. The exponent has 16 bits of fraction, and a float's bias.
+struct Power {
+  // Of 2^f - 1, from the cube's down. The power is then within 1.1e-4, and right on average.
+  static constexpr std::array<std::uint32_t, 3> kTerms = {5030, 14'946, 45'548};
+
+  std::int32_t middle = 0;
+  std::int32_t most = 0;
+  bool operator==(const Power&) const = default;
+};
+
 struct Weights {
   enum class Kind : std::uint8_t {
     kConstant,   // largest
@@ -50,6 +60,7 @@ struct Weights {
     kNormal,     // offset + slope * bell
     kLognormal,  // 2 to the power of that, up to largest
     kListed,
+    kPower,  // 2 to the power of middle + bell: lognormal, for the usual deviations
   };
   Kind kind = Kind::kConstant;
   bool inhibitory = false;
@@ -58,13 +69,14 @@ struct Weights {
   float offset = 0;
   float slope = 0;
   Bell bell;
+  Power power;
 
   bool operator==(const Weights&) const = default;
   bool are_drawn() const { return kind != Kind::kConstant && kind != Kind::kListed; }
 };
 
 // The unit depends on nothing else in the model, so other projections never change these weights.
-Weights weights_of(const Distribution& distribution);
+Weights weights_of(const Distribution& distribution, std::uint32_t numerics = kNumericsVersion);
 
 // A list's weights, in bands of one sign that each hold their members to 18 bits or more, in 24.
 class WeightBands {

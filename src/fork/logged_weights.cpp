@@ -55,9 +55,10 @@ void LoggedWeights::take(Track::Values sample) {
     if (run_.model.projections[projection].learns()) continue;
     changed_[projection].apply(*intervention.change, [&] {
       std::vector<Synapse> all;
-      for_each_synapse(run_.model, projection, [&](std::span<const Synapse> some) {
+      const auto keep = [&](std::span<const Synapse> some) {
         all.insert(all.end(), some.begin(), some.end());
-      });
+      };
+      for_each_synapse(run_.model, projection, keep, run_.numerics);
       return all;
     });
   }
@@ -65,16 +66,17 @@ void LoggedWeights::take(Track::Values sample) {
 
 void LoggedWeights::for_each(std::uint32_t projection, const VisitSynapses& visit) const {
   const auto found = changed_.find(projection);
-  if (found == changed_.end()) return for_each_synapse(run_.model, projection, visit);
+  if (found == changed_.end()) return for_each_synapse(run_.model, projection, visit, run_.numerics);
   const engine::ChangedWeights& weights = found->second;
   if (weights.listed) return visit(*weights.listed);
   std::vector<Synapse> batch;
-  for_each_synapse(run_.model, projection, [&](std::span<const Synapse> some) {
+  const auto scale = [&](std::span<const Synapse> some) {
     batch.assign(some.begin(), some.end());
     for (Synapse& synapse : batch)
       synapse.weight = static_cast<float>(engine::scaled(synapse.weight, weights.gain));
     visit(batch);
-  });
+  };
+  for_each_synapse(run_.model, projection, scale, run_.numerics);
 }
 
 }  // namespace myelin

@@ -101,7 +101,8 @@ void SavedSynapses::for_each(std::uint32_t projection, const VisitSynapses& visi
   const Projection& spec = model.projections.at(projection);
   if (!spec.learns()) {
     // The model's own weights need no node.
-    if (tick_ == run_.setup()->options.first_tick) return for_each_synapse(model, projection, visit);
+    if (tick_ == run_.setup()->options.first_tick)
+      return for_each_synapse(model, projection, visit, run_.setup()->numerics);
     if (logged_.may_change(spec)) {
       const StreamReader record = record_to(tick_);
       logged_.go_to(record, tick_.emplace(tick_.value_or(record.progress().saved)));

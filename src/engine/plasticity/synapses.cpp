@@ -9,7 +9,7 @@
 namespace myelin::engine {
 namespace {
 
-bool can_be_redrawn(const Bundle& bundle) { return !bundle.is_stored() && !bundle.is_queued(); }
+bool can_be_redrawn(const Bundle& bundle) { return bundle.is_redrawn() && !bundle.is_queued(); }
 
 Bundle shape_of(std::span<const Bundle> bundles, NeuronRange own_slots) {
   const Bundle& widest = *std::ranges::max_element(bundles, {}, &Bundle::strip_width);

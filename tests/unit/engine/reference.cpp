@@ -17,6 +17,13 @@ std::uint32_t word_of(const Key& key, std::uint32_t index, std::uint32_t sequenc
 std::uint32_t drawn_weight(const Weights& weights, std::uint32_t word) {
   word *= kStir;
   if (weights.kind == Weights::Kind::kBell) return static_cast<int>(weights.offset) + weights.bell.at(word);
+  if (weights.kind == Weights::Kind::kPower) {
+    const std::uint32_t exponent = std::min(weights.power.middle + weights.bell.at(word), weights.power.most);
+    std::uint32_t fraction = 0;
+    for (const std::uint32_t term : Power::kTerms)
+      fraction = (fraction + term) * (exponent % 65'536) / 65'536;
+    return std::lrint(std::ldexp(65'536 + fraction, static_cast<int>(exponent / 65'536) - 127 - 16));
+  }
   const float variable = weights.kind == Weights::Kind::kUniform ? static_cast<float>(word >> 8U)
                                                                  : static_cast<float>(weights.bell.at(word));
   if (weights.kind == Weights::Kind::kLognormal) {
@@ -27,6 +34,27 @@ std::uint32_t drawn_weight(const Weights& weights, std::uint32_t word) {
   constexpr float kRounder = 0x1.8p23F;
   return static_cast<std::uint32_t>(
       std::max(variable * weights.slope + (weights.offset + kRounder) - kRounder, 0.0F));
+}
+
+// The targets of a subrow, each with the index of its random word.
+std::vector<std::pair<std::uint32_t, std::uint32_t>> shuffled_targets(const Bundle& bundle, std::uint32_t row,
+                                                                      std::uint32_t strip) {
+  const std::uint32_t width = bundle.slots_of_strip(strip).size();
+  const std::uint32_t bits = Shuffle::bits_for(width);
+  const auto keys = std::bit_cast<Shuffle::Keys>(
+      bundle.shuffle.key.draw({0, row / bundle.rows_per_source, strip, 0}));
+  const auto [first, last] = bundle.shuffle.places(bundle.subrows.size(row, strip));
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> targets;
+  for (std::uint32_t place = first, word = 0; place < last; ++place) {
+    if ((place - first) % Shuffle::kPlacesAtOnce == 0) word = place - first;
+    const std::uint32_t all = 1U << bits;
+    std::uint32_t target = Shuffle::deck(bits)[(keys.cut + place) % all] >> (16 - bits);
+    target = (target + keys.before) * (keys.factors[0] | 1U) % all;
+    target = (target ^ target >> bits / 2) * (keys.factors[1] | 1U) % all;
+    target = ((target ^ target >> bits / 2) * (keys.factors[2] | 1U) + keys.after) % all;
+    if (target < width) targets.emplace_back(target, word++);
+  }
+  return targets;
 }
 
 std::uint32_t poisson_count(const PoissonTable& table, const Key& key, std::uint32_t slot, Tick tick) {
@@ -69,13 +97,21 @@ std::vector<ReferenceSynapse> reference_synapses(const Bundle& bundle, std::uint
     const std::uint32_t row = source * bundle.rows_per_source + later;
     const std::uint32_t strip = subrow % bundle.strips;
     const NeuronRange slots = bundle.slots_of_strip(strip);
-    for (std::uint32_t index = 0; index < bundle.subrows.size(row, strip); ++index) {
+    std::vector<std::pair<std::uint32_t, std::uint32_t>> shuffled;
+    if (bundle.is_shuffled()) shuffled = shuffled_targets(bundle, row, strip);
+    const std::uint32_t size = bundle.is_shuffled() ? shuffled.size() : bundle.subrows.size(row, strip);
+    for (std::uint32_t index = 0; index < size; ++index) {
       const std::size_t place = first + synapses.size();
-      std::uint32_t word = word_of(bundle.key, index, row, strip);
+      std::uint32_t word =
+          word_of(bundle.key, bundle.is_shuffled() ? shuffled[index].second : index, row, strip);
       std::uint32_t weight =
           bundle.weights.are_drawn() ? drawn_weight(bundle.weights, word) : bundle.weights.largest;
-      const std::uint32_t target = bundle.is_stored() ? stored.target[place] : choose(word, slots.size());
-      std::uint32_t wait = choose(word, bundle.waits);
+      if (bundle.converges && !bundle.is_redrawn()) word &= 0xffff0000;
+      std::uint32_t wait = bundle.converges ? choose(word, bundle.waits) : 0;
+      const std::uint32_t target = bundle.is_stored()     ? stored.target[place]
+                                   : bundle.is_shuffled() ? shuffled[index].first
+                                                          : choose(word, slots.size());
+      if (!bundle.converges) wait = choose(word, bundle.waits);
       if (bundle.weights.kind == Weights::Kind::kListed) {
         weight = stored.weight_high[place] * 65'536 + stored.weight_low[place];
         wait = stored.wait.size() > 0 ? stored.wait[place] : 0;

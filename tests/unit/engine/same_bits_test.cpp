@@ -35,7 +35,7 @@ std::vector<std::vector<TickOutput>> expected_of(const Model& model, Tick first_
   Reference reference(model, first_tick);
   std::vector<std::vector<TickOutput>> ticks;
   for (Tick tick = first_tick; tick < first_tick + kComparedTicks; ++tick) {
-    for (ModuleId module = 0; module < model.modules.size(); ++module) {
+    for (ModuleId module = 0; module < model.sensors.size(); ++module) {
       if (const auto sample = sample_for(tick, module); !sample.empty()) reference.sense(module, sample);
     }
     ticks.push_back(reference.step());
@@ -311,14 +311,45 @@ TEST(FewCellsWithManyInputs, HaveThemAsInTheReferenceHoweverAStepIsDivided) {
       projection("a.s", "m", "'all_to_all'", -0.003, "{uniform = [2, 3]}") +
       listed("a.s[0:6000]", "m.u[3:7]", rows));
   Serial serial;
-  for (std::uint32_t index = 0; index < model.projections.size(); ++index)
-    EXPECT_TRUE(SumRing::suits(build_bundles(model, index, SlotLayout(model.modules[1]), serial).at(0)));
+  for (std::uint32_t index = 0; index < model.projections.size(); ++index) {
+    const std::vector<Bundle> bundles = build_bundles(model, index, SlotLayout(model.modules[1]), serial);
+    EXPECT_TRUE(index < 2 ? bundles.at(0).converges : SumRing::suits(bundles.at(0)));
+  }
   Reference reference(model, 0);
   Lockstep run(model, {}, serial, serial);
   for (Tick tick = 0; tick < 12; ++tick) {
     run.step();
     ASSERT_EQ(run.outputs()[1].probes, reference.step()[1].probes) << "tick " << tick;
   }
+  expect_same_bits_however_divided(model, 0, 1);
+}
+
+// Shuffled subrows of thousands, of few and queued, and converging bundles across the edge of a band.
+TEST(ShuffledAndConverging, AreAsInTheReferenceOnEveryInstructionSet) {
+  std::string text = module("a") + population("s", 4000, "SpikeSourcePoisson", "rate = 20, duration = 45") +
+                     module("m") + integrator("t", 10'050) + population("u", 10'000, "IF_curr_exp") +
+                     probe("m.t[9800:10050]") + probe("m.u[0:200]");
+  for (const auto& [from, to, rule, delays] : {std::tuple("a.s[0:50]", "m", "{probability = 0.3}", 2),
+                                               {"a.s", "m", "{probability = 0.004}", 3},
+                                               {"a.s", "m", "{probability = 0.001}", 40},
+                                               {"a.s", "m.t[9850:10050]", "{probability = 0.3}", 5},
+                                               {"a.s", "m.t[9850:10050]", "{fixed_total = 200000}", 4},
+                                               {"a.s", "m.t[9850:10050]", "{fixed_indegree = 900}", 3}}) {
+    text += projection(from, to, rule, "{lognormal = [0.01, 0.007]}",
+                       fmt::format("{{uniform = [1, {}]}}", delays));
+  }
+  const Model model = seeded(text);
+  const auto expected = expected_of(model, 0);
+  Serial serial;
+  for (const std::string& set : instruction_sets()) {
+    limit_instruction_set(set);
+    Lockstep run(model, {}, serial, serial);
+    for (Tick tick = 0; tick < 12; ++tick) {
+      run.step();
+      EXPECT_TRUE(run.outputs()[1].probes == expected[tick][1].probes) << set << ", tick " << tick;
+    }
+  }
+  limit_instruction_set("avx512-vaes");
   expect_same_bits_however_divided(model, 0, 1);
 }
 
@@ -366,9 +397,10 @@ Digest digest_after_a_while(std::uint32_t numerics = kNumericsVersion) {
   return hash(state, hash(bytes_of(run.digests())));
 }
 
-TEST(Numerics, OfAStaticModelAreTheSameInEveryVersion) {
-  for (std::uint32_t numerics = 1; numerics <= kNumericsVersion; ++numerics)
+TEST(Numerics, OfAStaticModelStayAsTheyWereInEachVersion) {
+  for (const std::uint32_t numerics : {1, 2})
     EXPECT_EQ(digest_after_a_while(numerics), Digest{0x00d50f6673ffe369}) << numerics;
+  EXPECT_EQ(digest_after_a_while(3), Digest{0x3bd0fd854cbcebb7});
 }
 
 TEST(Numerics, IgnoreAndKeepTheCallersFloatingPointMode) {

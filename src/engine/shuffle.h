@@ -1,0 +1,56 @@
+// `probability` with no stored targets.
+//
+// Each source has its own permutation of each strip, which is padded to a power of two, and is joined to the
+// first so many *places* of it. Their number is binomial. So every pair has the same chance, independently of
+// the others, and none comes twice. A source's rows take successive runs of those places.
+#pragma once
+
+#include <bit>
+
+#include "base/parallel.h"
+#include "engine/random.h"
+
+namespace myelin::engine {
+
+struct Shuffle {
+  // A source's permutation reads the deck from its cut on. It adds `before` to each card, multiplies by the
+  // factors, made odd, with a xorshift between them, and adds `after`. See
+  // journal/engine-redrawn-probability.md.
+  struct alignas(sizeof(Quad)) Keys {
+    std::uint16_t cut;
+    std::uint16_t before;
+    std::array<std::uint16_t, 3> factors;
+    std::uint16_t after;
+  };
+  // One random order of the numbers with so many bits, which lie in the cards' high ones. Its start is
+  // repeated after its end, for kPlacesAtOnce cards.
+  static const std::uint16_t* deck(std::uint32_t bits);
+
+  // A subrow's random words begin afresh, at the index of the place, after each so many.
+  static constexpr std::uint32_t kPlacesAtOnce = 256;
+
+  // Fewer synapses stay in cache, and fewer targets would be mostly padding. With more delays, a subrow's
+  // places might not fit an entry.
+  static bool suits(const Projection& projection) {
+    return projection.rule == Rule::kProbability && projection.probability < 1 &&
+           projection.synapses() >= 65'536 && projection.to.size() >= 128 &&
+           projection.max_delay - projection.min_delay < 512;
+  }
+  static std::uint32_t bits_for(std::uint32_t targets) { return std::bit_width((targets - 1) | 255U); }
+
+  // Where the table would have a subrow's size, it has its first place above the number of its places.
+  NeuronRange places(std::uint32_t entry) const {
+    return {entry >> count_bits, (entry >> count_bits) + (entry & ((1U << count_bits) - 1))};
+  }
+
+  double probability = 0;  // or 0, for a bundle of another kind
+  std::uint32_t count_bits = 0;
+  Key key;
+};
+
+struct Bundle;
+
+// Fills in the table of a shuffled bundle.
+void deal_places(const Key& for_counts, const Key& for_delays, Bundle& bundle, Parallel& parallel);
+
+}  // namespace myelin::engine
