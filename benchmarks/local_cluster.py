@@ -85,6 +85,9 @@ class LocalCluster:
             prefix = [*prefix, "taskset", "--cpu-list", ",".join(map(str, self._cores[index]))]
         self._nodes[index] = self._spawn([*prefix, *self._myelin.command(*node)])
 
+    def pid(self, index: int) -> int:
+        return self._nodes[index].pid
+
     def lose(self, index: int) -> None:
         self._nodes[index].kill()
 
