@@ -29,6 +29,14 @@ std::shared_ptr<ActuatorStream> Client::actuator(std::uint32_t actuator, Tick fr
   return actuators_.emplace_back(std::make_shared<ActuatorStream>(*setup_, cluster_, actuator, from));
 }
 
+void Client::offer_live(std::uint32_t index, msg::Offer offer, SensorSender::Done done) {
+  const Outbox out{*host_, setup_->id, host_->now()};
+  const bool in_time = cluster_.time(out.now) && !cluster_.ended() &&
+                       offer.sample.tick + setup_->model.sensors[index].deadline > cluster_.tick(out.now);
+  in_time ? sensor(index).offer_at_once(std::move(offer), std::move(done), out)
+          : sensor(index).offer(std::move(offer), std::move(done));
+}
+
 void Client::miss_leader() {
   cluster_.look_for_leader();
   misses_leader_ = true;

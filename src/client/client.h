@@ -22,6 +22,8 @@ class Client final : public Actor {
   StepLease& step_lease() { return step_lease_; }
   Inspections& inspections() { return inspections_; }
   SensorSender& sensor(std::uint32_t sensor) { return sensors_.at(sensor); }
+  // By the quickest way, if it can still make a deadline.
+  void offer_live(std::uint32_t index, msg::Offer offer, SensorSender::Done done);
   // A stream ends when its owner drops it, and must not be used after the client is gone.
   std::shared_ptr<RecordStream> read(RecordStream::Request request);
   std::shared_ptr<ActuatorStream> actuator(std::uint32_t actuator, Tick from = msg::kFromNow);

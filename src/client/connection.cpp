@@ -314,7 +314,7 @@ Receipt Connection::offer(std::uint32_t index, Sample sample, Route route) {
   receipt.session_ = session;
   session->change([&](Client& client) {
     route == Route::kInTurn ? steps(client).offer(index, std::move(sample), keep)
-                            : client.sensor(index).offer({std::move(sample)}, keep);
+                            : client.offer_live(index, {std::move(sample)}, keep);
   });
   return receipt;
 }

@@ -16,13 +16,9 @@ struct Outbox {
     const Bytes bytes = encode_envelope({run, std::move(message)});
     for (const NodeId node : nodes) host.send(node, Channel::kUrgent, bytes);
   }
-  // For what may come twice, and out of order.
-  void send_by_packet_too(std::span<const NodeId> nodes, Message message) const {
+  void send_ahead(std::span<const NodeId> nodes, Message message) const {
     const Bytes bytes = encode_envelope({run, std::move(message)});
-    for (const NodeId node : nodes) {
-      host.send_ahead(node, bytes);
-      host.send(node, Channel::kUrgent, bytes);
-    }
+    for (const NodeId node : nodes) host.send_ahead(node, bytes);
   }
   void send(NodeId node, Message message) const { send({&node, 1}, std::move(message)); }
 

@@ -41,6 +41,26 @@ void SensorSender::offer(msg::Offer offer, Done done, bool replayed) {
   fresh_.insert(id);
 }
 
+void SensorSender::offer_at_once(msg::Offer fresh, Done done, const Outbox& out) {
+  const Id id{fresh.sample.tick, calls_};
+  offer(std::move(fresh), std::move(done));
+  msg::Offer& kept = pending_.at(id).offer;
+  // Interventions must keep their order.
+  if (intervenes_ || clock_ != cluster_.progress().clock || id.first >= first_early(out.now) ||
+      bytes_on_wire(kept) > kMostBytesSentAhead || follows_another(id))
+    return;
+  note_departure(kept, out.now);
+  offered_under_ = clock_;
+  out.send_ahead(cluster_.members(), msg::Offers{.sensor = sensor_, .offers = {kept}, .clock = clock_});
+}
+
+void SensorSender::note_departure(msg::Offer& offer, Nanos now) const {
+  const std::optional<Nanos> time = cluster_.time(now);
+  if (!time || intervenes_ || offer.departure) return;
+  offer.departure = {trace_time(*time - cluster_.progress().start_of(offer.sample.tick)),
+                     trace_time(cluster_.round_trip() / 2)};
+}
+
 SensorSender::Done SensorSender::finish(Id id) {
   fresh_.erase(id);
   for (Seat& seat : seats_) seat.queue.erase(id);
@@ -147,11 +167,7 @@ void SensorSender::follow_members(Nanos now) {
 
 void SensorSender::let_out(Id id, Nanos now) {
   Pending& pending = pending_.at(id);
-  const bool is_first = std::exchange(pending.sent, now) == kNever;
-  if (const auto time = cluster_.time(now); time && is_first && !intervenes_) {
-    pending.offer.departure = {trace_time(*time - cluster_.progress().start_of(id.first)),
-                               trace_time(cluster_.round_trip() / 2)};
-  }
+  if (std::exchange(pending.sent, now) == kNever) note_departure(pending.offer, now);
   for (Seat& seat : seats_) {
     if (seat.node != kNoNode) seat.queue.insert(id);
     if (id.first >= early_from_) seat.unheld_from = std::min(seat.unheld_from, id);
@@ -214,9 +230,7 @@ void SensorSender::send(std::span<const Id> batch, std::span<const NodeId> membe
     if (message.offers.back().sample.tick >= first_confirmed(out.now) || (paced_ && bytes >= kResendBytes))
       message.asked = out.now;
     if (intervenes_) add_interventions(message);
-    // Interventions must keep their order, and an answer to `asked` speaks for all that went before it.
-    const bool any_order = paced_ && !intervenes_ && message.asked == 0;
-    any_order ? out.send_by_packet_too(members, std::move(message)) : out.send(members, std::move(message));
+    out.send(members, std::move(message));
   }
 }
 

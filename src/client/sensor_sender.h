@@ -21,6 +21,8 @@ class SensorSender {
 
   // Goes out at the next poll. `done` is called once, from receive() or poll(), and may offer more.
   void offer(msg::Offer offer, Done done, bool replayed = false);
+  // The same for a live sample of a paced run. If it is small and due soon, packets leave before that poll.
+  void offer_at_once(msg::Offer fresh, Done done, const Outbox& out);
   // From now on, offers that have no answer when a new clock begins get nothing, and are not made again.
   void keep_to_one_clock() { one_clock_ = true; }
   std::size_t unanswered() const { return pending_.size(); }
@@ -66,6 +68,7 @@ class SensorSender {
     return std::ranges::subrange(pending_.lower_bound({tick, 0}), pending_.upper_bound({tick, UINT64_MAX}));
   }
   Done finish(Id id);
+  void note_departure(msg::Offer& offer, Nanos now) const;
   Tick horizon(Nanos now) const;
   Tick first_early(Nanos now) const;
   Tick first_confirmed(Nanos now) const;

@@ -74,6 +74,7 @@ class Host {
   virtual void send(Peer to, Channel channel, Bytes message) = 0;
   // For a client: a small message that it also gives to send() goes in a packet, so it may come twice and out
   // of order. From then on the node's datagrams do the same. An empty message only asks for that.
+  // Any thread may call it.
   virtual void send_ahead(NodeId /*to*/, ByteView /*message*/) {}
   // For how long the message that is being received is known to have lain unread on this machine.
   virtual Nanos unread_for() { return 0; }

@@ -1,5 +1,6 @@
 #include "rover/drive.h"
 
+#include <atomic>
 #include <thread>
 
 #include "base/errors.h"
@@ -17,6 +18,7 @@ using std::chrono::nanoseconds;
 // are on their way, and lets the rover supply the last block's, past the last actuator value.
 constexpr Tick kLockstepLag = kBlockTicks;
 constexpr Nanos kLookInterval = 20 * kMillisecond;
+constexpr Nanos kOverdueAfter = kTickLength / 2;
 constexpr auto kWriteInterval = std::chrono::seconds(1);
 constexpr Nanos kLongestSilence = 60 * kSecond;
 constexpr std::size_t kMostUnanswered = 10'000;  // bounds memory while the input log has no quorum
@@ -70,16 +72,33 @@ class Stint {
     });
     connection_.on_actuator(
         kWheelsActuator, [this](const ActuatorValue& value) { rover_.take(value); }, from);
-    // On the connection's thread, a sample waits for one thread to wake and not for two.
-    connection_.on_tick(from, [this, clock = progress_.clock](Tick tick) {
-      if (clock != 0 && connection_.progress().clock != clock) return false;
-      if (interrupted_() || rover_.collect_answers() >= kMostUnanswered) return false;
-      rover_.send_sample(connection_, tick);
-      if (bumper_) rover_.send_bumper(connection_, tick);
-      rover_.move(tick);
-      return true;
-    });
-    while (carry_on() && !ended_) rest(kLookInterval);
+    next_tick_ = from;
+    const std::uint64_t clock = progress_.clock;
+    connection_.on_tick(from, [this, clock](Tick tick) { return drive_tick(tick, clock); });
+    while (carry_on() && !ended_) rest(drive_overdue_tick(clock));
+  }
+
+  // With the connection locked. False if the tick must wait.
+  bool drive_tick(Tick tick, std::uint64_t clock) {
+    if (tick < next_tick_) return true;
+    const Progress progress = connection_.progress();
+    if ((clock != 0 && progress.clock != clock) || tick >= progress.end) return false;
+    if (interrupted_() || rover_.collect_answers() >= kMostUnanswered) return false;
+    rover_.send_sample(connection_, tick);
+    if (bumper_) rover_.send_bumper(connection_, tick);
+    rover_.move(next_tick_++);
+    return true;
+  }
+
+  // A busy or virtual machine wakes a thread too late now and then, but seldom two at once. Returns how long
+  // to rest.
+  Nanos drive_overdue_tick(std::uint64_t clock) {
+    const Tick tick = next_tick_;
+    const Nanos wait = connection_.time_until(tick).value_or(kLookInterval) + kOverdueAfter;
+    if (wait > 0) return wait;
+    bool driven = false;
+    connection_.with_client([&](Client&) { driven = drive_tick(tick, clock); });
+    return driven ? 0 : kLookInterval;
   }
 
   // Always from the drive's first tick, so that a restarted rover comes to be exactly where the last one was.
@@ -152,7 +171,8 @@ class Stint {
   bool lockstep_;
   const std::function<bool()>& interrupted_;
   Rover rover_;
-  Connection connection_;  // after the rover, which its thread calls
+  std::atomic<Tick> next_tick_ = 0;  // of a drive by the clock
+  Connection connection_;            // after the rover, which its thread calls
 
   Progress progress_;
   bool known_ = false;

@@ -81,4 +81,14 @@ void PacketsOfNode::receive() {
   if (const auto message = opener_.open(std::span(room).first(size))) deliver_(*message);
 }
 
+void PacketsOfNodes::set(NodeId node, std::shared_ptr<PacketsOfNode> packets) {
+  const std::lock_guard lock(mutex_);
+  nodes_[node] = std::move(packets);
+}
+
+void PacketsOfNodes::send(NodeId node, ByteView message) {
+  const std::lock_guard lock(mutex_);
+  if (const std::shared_ptr<PacketsOfNode>& packets = nodes_[node]) packets->send(message);
+}
+
 }  // namespace myelin::posix

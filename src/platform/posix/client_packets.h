@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
 #include "base/published.h"
 #include "platform/posix/packet_socket.h"
@@ -61,6 +62,18 @@ class PacketsOfNode : public std::enable_shared_from_this<PacketsOfNode> {
   PacketSealer sealer_;
   PacketOpener opener_;
   const std::function<void(ByteView)> deliver_;
+};
+
+// All of a client's. Any thread may send.
+class PacketsOfNodes {
+ public:
+  // Null while there is no connection.
+  void set(NodeId node, std::shared_ptr<PacketsOfNode> packets);
+  void send(NodeId node, ByteView message);
+
+ private:
+  std::mutex mutex_;
+  std::map<NodeId, std::shared_ptr<PacketsOfNode>> nodes_;
 };
 
 }  // namespace myelin::posix

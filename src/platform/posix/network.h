@@ -17,7 +17,7 @@ class Network {
           std::function<void(Peer, ByteView)> received, std::function<void(Peer)> disconnected);
 
   void send(Peer to, Channel channel, Bytes message);
-  void send_ahead(NodeId to, ByteView message) { link(to, Channel::kUrgent).send_ahead(message); }
+  void send_ahead(NodeId to, ByteView message) { station_.packets.send(to, message); }
   // Sends all that send() was given, in one write for each connection.
   void flush();
   std::size_t backlog(Peer to, Channel channel);

@@ -41,10 +41,6 @@ void PeerLink::release(Clock::time_point time) {
   }
 }
 
-void PeerLink::send_ahead(ByteView message) {
-  if (packets_) packets_->send(message);
-}
-
 std::size_t PeerLink::backlog() const {
   // What a link's delay holds back stands for what is on the wire, as far as TCP's window would reach.
   constexpr std::size_t kWindow = std::size_t{4} << 20;
@@ -151,7 +147,8 @@ void PeerLink::open_path(Side side) {
         fail(error.what());
       }
     };
-    packets_ = std::make_shared<PacketsOfNode>(station_.io, to, last_greeting_.to, keys, deliver);
+    station_.packets.set(node_,
+                         std::make_shared<PacketsOfNode>(station_.io, to, last_greeting_.to, keys, deliver));
     return;
   }
   const Datagrams::Route route{.number = ++paths_,
@@ -167,7 +164,7 @@ void PeerLink::open_path(Side side) {
 
 void PeerLink::hang_up() {
   dialer_.cancel();
-  packets_.reset();
+  station_.packets.set(node_, nullptr);
   call_greeted_ = false;
   if (std::exchange(has_path_, false))
     station_.ticks->with_datagrams([node = node_](Datagrams& datagrams) { datagrams.close(node); });

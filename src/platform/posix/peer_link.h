@@ -23,6 +23,7 @@ struct Station {
   std::function<bool()> has_present_to_send;
   std::uint64_t greetings = 0;
   TickLoop* ticks = nullptr;  // null in a client
+  PacketsOfNodes packets{};   // only in a client
   Clock::time_point next_trickle{};
 
   Greeting greeting(NodeId to, const std::string& to_name, Channel channel) {
@@ -43,7 +44,6 @@ class PeerLink {
   // Sends what was pushed, or with `due` holds it for release(). It never overtakes earlier messages.
   void flush(std::optional<Clock::time_point> due);
   void release(Clock::time_point time);
-  void send_ahead(ByteView message);
   bool awaits_the_wire() const { return connection_ && connection_->backlog() > 0; }
   std::size_t backlog() const;
   std::uint64_t bytes_received() const { return connection_ ? connection_->bytes_received() : 0; }
@@ -86,7 +86,6 @@ class PeerLink {
   Greeting last_greeting_;
   std::uint64_t paths_ = 0;  // opened so far
   bool has_path_ = false;
-  std::shared_ptr<PacketsOfNode> packets_;  // in a client, while it is connected
 };
 
 }  // namespace myelin::posix

@@ -56,6 +56,7 @@ void Sender::send(Client& client, msg::Offer offer, bool valid) {
     if (valid && offer.kind != Kind::kNothing)
       cluster_.history().see_answer(sensor_, offer.sample, answer->outcome);
   };
+  if (mode_ == SensorMode::kLive) return client.offer_live(sensor_, std::move(offer), answered);
   client.sensor(sensor_).offer(std::move(offer), answered, mode_ == SensorMode::kReplay);
 }
 

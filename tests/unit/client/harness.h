@@ -45,6 +45,7 @@ class ScriptedHost final : public Host {
   void send(Peer to, Channel, Bytes message) override {
     sent.emplace_back(to, decode_envelope(message).message);
   }
+  void send_ahead(NodeId to, ByteView) override { packets.push_back(to); }
   std::size_t backlog(Peer, Channel) override { return unsent_bytes; }
   bool add_peer(const Address& address) override {
     added.push_back(address.name);
@@ -56,6 +57,7 @@ class ScriptedHost final : public Host {
 
   Nanos time = kSecond;
   std::size_t unsent_bytes = 0;
+  std::vector<NodeId> packets;
   std::vector<std::string> added;
   std::vector<std::pair<NodeId, Message>> sent;
 };

@@ -25,5 +25,18 @@ TEST_F(LateSamplesTest, AStallOfTheSenderIsToldFromADelayOnTheWay) {
   EXPECT_EQ(report["late_transit_ms"]["max"], 7);
 }
 
+TEST_F(LateSamplesTest, OnlyATicksFirstSampleLeavesBeforeThePollAndOnlyIfItIsDueSoon) {
+  const auto packets_of = [&](Tick tick, float value) {
+    client.offer_live(0, {{tick, {value}}}, [](const auto& /*answer*/) {});
+    return std::exchange(host.packets, {});
+  };
+  announce(0);
+  packets_of(0, 1);
+  poll();
+  pass(10 * kMillisecond);
+  EXPECT_THAT(packets_of(10, 1), ::testing::ElementsAre(0, 1, 2));
+  for (const Tick tick : {10, 2, 500}) EXPECT_THAT(packets_of(tick, 2), ::testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace myelin
