@@ -94,6 +94,10 @@ def measure(options: argparse.Namespace, noise: str, folder: Path) -> Figures:
         errors = stack.enter_context(log.open("w"))
         start = stack.enter_context(myelin.background(signal.SIGKILL, errors))
         cluster = LocalCluster(myelin, folder, stack, errors)
+        # Each node takes itself for alone on its machine, and all would pin a thread to the same core.
+        cores = sorted(os.sched_getaffinity(0))
+        for node in range(options.nodes):
+            cluster.confine(node, cores[node :: options.nodes + 1] or cores)
         cluster.start(options.nodes, 1, WIRE_MBIT)
         if noise == "loss":
             subprocess.run(["nft", "-f", "-"], input=LOSS_RULES, text=True, check=True)
@@ -134,7 +138,7 @@ def main() -> None:
     parser.add_argument("noise", choices=NOISES)
     parser.add_argument("--model", choices=["lab", "burst"], default="lab")
     parser.add_argument("--neurons", type=count, default=2000, help="in each module (default %(default)s)")
-    parser.add_argument("--nodes", type=count, default=5, help="default %(default)s")
+    parser.add_argument("--nodes", type=count, default=4, help="default %(default)s")
     parser.add_argument("--ticks", type=count, default=15_000, help="default %(default)s")
     parser.add_argument("--lead", type=count, default=8, help="default %(default)s")
     parser.add_argument("--link-delay", default="1.4+0.6", metavar="MS[+JITTER]")
