@@ -3,7 +3,6 @@
 #include <immintrin.h>
 
 #include <algorithm>
-#include <thread>
 #include <utility>
 
 namespace myelin {
@@ -13,7 +12,6 @@ constexpr std::uint64_t kShareMask = 0xffff;
 constexpr std::size_t kSharesForEach = 16;
 // A thread that waits longer may be keeping the one that it waits for off a core.
 constexpr Nanos kCrewPatience = 200 * kMicrosecond;
-constexpr Nanos kBeforeYielding = 25 * kMicrosecond;
 constexpr Nanos kBetweenLooksAround = 50 * kMicrosecond;
 constexpr Nanos kBetweenInvitations = 250 * kMicrosecond;
 
@@ -134,8 +132,7 @@ void Crew::help(unsigned thread, const std::function<bool()>& has_better_to_do) 
       if (has_better_to_do()) break;
       looked_around = now;
     }
-    // It holds no share now, so losing its core delays nobody, and the leader may be waiting for that core.
-    now - idle_since < kBeforeYielding ? _mm_pause() : std::this_thread::yield();
+    _mm_pause();
   }
   seats_[seat].value = 0;
   --helpers_;
