@@ -62,6 +62,10 @@ class TickHost {
   virtual Nanos now() = 0;
   // Up to so many compute threads that sleep, or are about to, look for a task again.
   virtual void wake(unsigned threads) = 0;
+  // The core that the calling thread is on, if the host has such things.
+  virtual std::optional<unsigned> core() { return std::nullopt; }
+  // Moves it to any other core than these, and says whether it may use one.
+  virtual bool move_off(std::span<const unsigned> /*cores*/) { return true; }
 
   // A datagram is whole and arrives at most once, but in any order, and nobody is told of a lost one. The
   // urgent connection takes those for clients, large ones, and all while packets do not get through. Those

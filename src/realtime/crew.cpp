@@ -21,7 +21,8 @@ Crew::Crew(TickHost& host, unsigned width)
     : host_(host), seats_(width), claims_(std::min<std::size_t>(kSharesForEach * width, kShareMask)) {}
 
 void Crew::begin(unsigned threads) {
-  wanted_ = std::clamp(threads, 1U, width()) - 1;
+  wanted_ = std::clamp(threads, 1U, cores_.load()) - 1;
+  keep_own_core(0);
   if (helpers_ < wanted_) invite(host_.now());
 }
 
@@ -45,6 +46,7 @@ void Crew::for_each(std::size_t count, const std::function<void(std::size_t)>& b
   if (count <= 1 || wanted_ == 0) return Serial().for_each(count, body);
   const std::size_t shares = std::min(count, claims_.size());
   const std::uint64_t loop = (loop_ | kShareMask) + 1 + shares;
+  keep_own_core(0);
   body_ = &body;
   count_ = count;
   loop_.store(loop, std::memory_order_release);
@@ -98,11 +100,31 @@ unsigned Crew::work(std::uint64_t loop, unsigned seat) {
   return done;
 }
 
+// The kernel tends to wake a thread onto its waker's core, where one would spin while the other waits for its
+// turn. So a helper that comes to an occupied core moves on. Returns false if it has nowhere to go.
+bool Crew::keep_own_core(unsigned seat) {
+  const auto core = static_cast<int>(host_.core().value_or(-1));
+  if (core < 0 || (core == seats_[seat].core && (seat == 0 || core != seats_[0].core))) return true;
+  seats_[seat].core = core;
+  if (seat == 0) return true;
+  std::vector<unsigned> occupied;
+  for (const Seat& other : seats_) {
+    if (const int its = other.core; its >= 0 && &other != &seats_[seat]) occupied.push_back(its);
+  }
+  if (std::ranges::count(occupied, core) == 0) return true;
+  // Others may move to the same core meanwhile, which the next call will see.
+  seats_[seat].core = -1;
+  if (host_.move_off(occupied)) return true;
+  cores_ = occupied.size();
+  invited_ = 0;
+  return false;
+}
+
 // Or 0 if none is free.
 unsigned Crew::take_seat(unsigned thread) {
   for (unsigned tried = 0; tried + 1 < width(); ++tried) {
     const unsigned seat = 1 + (thread + tried) % (width() - 1);
-    if (seats_[seat].value == 0 && seats_[seat].value.exchange(1) == 0) return seat;
+    if (!seats_[seat].taken && !seats_[seat].taken.exchange(true)) return seat;
   }
   return 0;
 }
@@ -113,7 +135,7 @@ void Crew::help(unsigned thread, const std::function<bool()>& has_better_to_do) 
   ++helpers_;
   std::uint64_t seen = 0;
   Nanos idle_since = host_.now();
-  for (Nanos now = idle_since, looked_around = now;; now = host_.now()) {
+  for (Nanos now = idle_since, looked_around = now; keep_own_core(seat); now = host_.now()) {
     if (const std::uint64_t loop = loop_; std::exchange(seen, loop) != loop) {
       const unsigned done = work(loop, seat);
       idle_since = host_.now();
@@ -134,7 +156,8 @@ void Crew::help(unsigned thread, const std::function<bool()>& has_better_to_do) 
     }
     _mm_pause();
   }
-  seats_[seat].value = 0;
+  seats_[seat].core = -1;
+  seats_[seat].taken = false;
   --helpers_;
 }
 

@@ -35,6 +35,12 @@ class Crew final : public Parallel {
     std::atomic<std::uint64_t> value = 0;
   };
 
+  struct alignas(64) Seat {
+    std::atomic<bool> taken = false;
+    std::atomic<int> core = -1;
+  };
+
+  bool keep_own_core(unsigned seat);
   void invite(Nanos now);
   unsigned take_seat(unsigned thread);
   unsigned work(std::uint64_t loop, unsigned seat);
@@ -42,7 +48,7 @@ class Crew final : public Parallel {
   void await_helpers();
 
   TickHost& host_;
-  std::vector<Cell> seats_;  // whether each is taken; the first is the leader's
+  std::vector<Seat> seats_;  // the first is the leader's
   // A loop is cut into *shares*, which are single indices unless those are very many. Each has the last loop
   // in which it was claimed, so a helper that was stalled cannot claim it for an old one.
   std::vector<Cell> claims_;
@@ -59,6 +65,7 @@ class Crew final : public Parallel {
 
   alignas(64) std::atomic<unsigned> helpers_ = 0;
   std::atomic<unsigned> invited_ = 0;
+  std::atomic<unsigned> cores_ = width();  // or fewer, once a helper has found none left
 
   // The leader's own.
   alignas(64) unsigned wanted_ = 0;

@@ -34,4 +34,16 @@ void give_way() {
   std::ignore = ::nice(kLowNiceness);  // on Linux this is the thread's own
 }
 
+unsigned present_core() { return ::sched_getcpu(); }
+
+bool leave_cores(std::span<const unsigned> cores) {
+  cpu_set_t allowed{};
+  ::sched_getaffinity(0, sizeof allowed, &allowed);
+  cpu_set_t others = allowed;
+  for (const unsigned core : cores) CPU_CLR(core, &others);
+  if (::sched_setaffinity(0, sizeof others, &others) != 0) return false;
+  ::sched_setaffinity(0, sizeof allowed, &allowed);
+  return true;
+}
+
 }  // namespace myelin::posix

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <functional>
+#include <span>
 #include <string>
 #include <thread>
 
@@ -23,5 +24,10 @@ void pin_to(unsigned core);
 
 // Lowers the calling thread's priority, for the processor and so for the disk.
 void give_way();
+
+unsigned present_core();
+// Moves the calling thread to any other core that it may use, and says whether there is one. It is not
+// pinned.
+bool leave_cores(std::span<const unsigned> cores);
 
 }  // namespace myelin::posix

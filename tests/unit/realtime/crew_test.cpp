@@ -19,10 +19,13 @@ class ImpatientHost final : public TickHost {
   Nanos now() override { return now_ += 10 * kMicrosecond; }
   void wake(unsigned threads) override { woken += threads; }
   void send(Peer /*to*/, Bytes /*datagram*/) override {}
+  std::optional<unsigned> core() override { return only_core; }
+  bool move_off(std::span<const unsigned> /*cores*/) override { return false; }
   void flush() override {}
   std::size_t backlog(Peer /*to*/) override { return 0; }
 
   unsigned woken = 0;
+  std::optional<unsigned> only_core;
 
  private:
   std::atomic<Nanos> now_ = 0;
@@ -45,6 +48,18 @@ TEST(Crew, NeedsNoneOfTheHelpersThatItInvites) {
   EXPECT_EQ(calls, std::vector(11, 1));
   crew.end();
   EXPECT_EQ(crew.vacancies(), 0);
+}
+
+TEST(Crew, StopsInvitingHelpersForWhichThereIsNoCore) {
+  ImpatientHost host;
+  host.only_core = 3;
+  Crew crew(host, 8);
+  crew.begin(8);
+  crew.help(1, [] { return false; });
+  crew.end();
+  crew.begin(8);
+  EXPECT_EQ(crew.vacancies(), 0);
+  EXPECT_EQ(host.woken, 7);
 }
 
 TEST(Crew, DoesEachIndexOnceWhileHelpersComeAndGo) {
