@@ -166,6 +166,11 @@ bool has_departed(const RunContext& context, const FailureDetector& detector, No
     if (placement.find(module, node) != nullptr || placement.reserve(module) == node ||
         std::ranges::count(placement.homes(context.run->plan, module), node) > 0)
       return false;
+    // Any node may have the old chunks that a holder still lacks.
+    for (const NodeId holder : placement.staying(module)) {
+      const CopyStatus* status = detector.status(module, holder);
+      if (status != nullptr && status->gap_from < status->gap_to) return false;
+    }
   }
   return context.progress.is_draining(node) && std::ranges::count(context.members, node) == 0 &&
          members_are_whole(context, detector);

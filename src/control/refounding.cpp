@@ -46,7 +46,10 @@ class Planner {
     for (const auto& found : holdings) {
       if (!found) continue;
       if (!found->roster.nodes.empty()) rosters_.push_back(found->roster);
-      if (&found->replica == quorum_.newest.state) best_ = decode<LogCopy>(found->log);
+      if (&found->replica == quorum_.newest.state) {
+        best_ = decode<LogCopy>(found->log);
+        roster_of_best_ = found->roster;
+      }
       if (found->known && found->roster.generation >= quorum_.generation &&
           (!known_ || found->known->entries > known_->entries))
         known_ = found->known;
@@ -234,10 +237,26 @@ class Planner {
     plan.end = {ledger.progress(), ledger.placement(), log.members, roster};
   }
 
+  // How many the run has, if any have joined it while it was live. Otherwise 0.
+  std::size_t nodes_in_log() const {
+    if (!best_ || roster_of_best_.nodes.empty()) return 0;
+    const auto is_shorter = [&](const msg::Roster& roster) {
+      return roster.nodes.size() < roster_of_best_.nodes.size();
+    };
+    if (std::ranges::none_of(rosters_, is_shorter)) return 0;
+    Setup setup = without_lists(run_);
+    roster_of_best_.put_into(setup);
+    const std::optional<Newcomer> last = replay(setup, *best_, best_->position.end).progress().newcomer;
+    return last ? std::min<std::size_t>(last->number + 1, setup.nodes.size()) : 0;
+  }
+
   const msg::Roster& roster_of(std::uint32_t generation) const {
-    // A later one begins with the nodes of the one that it was founded from.
+    const std::size_t least = nodes_in_log();
+    // A later one begins with the nodes of the one that it was founded from. One of the same
+    // generation may be from before nodes joined which the log names.
     return *std::ranges::max_element(rosters_, {}, [&](const msg::Roster& roster) {
-      return std::tuple(roster.generation == generation, roster.generation, roster.nodes.size());
+      return std::tuple(roster.nodes.size() >= least, roster.generation == generation, roster.generation,
+                        roster.nodes.size());
     });
   }
 
@@ -285,9 +304,10 @@ class Planner {
     return {};
   }
 
-  Ledger replay(const LogCopy& log, LogIndex end) const {
+  Ledger replay(const LogCopy& log, LogIndex end) const { return replay(run_, log, end); }
+  static Ledger replay(const Setup& setup, const LogCopy& log, LogIndex end) {
     MYELIN_WELL_FORMED(end <= log.first + std::ssize(log.entries));
-    Ledger ledger(run_);
+    Ledger ledger(setup);
     if (log.first > 0) ledger.restore(log.snapshot);
     for (LogIndex index = log.first; index < end; ++index)
       ledger.apply(decode_entry(log.entries[index - log.first]));
@@ -397,6 +417,7 @@ class Planner {
   std::vector<Replica> replicas_;
   Quorum quorum_;
   std::optional<LogCopy> best_;
+  msg::Roster roster_of_best_;   // from the same disk
   std::vector<NodeId> members_;  // of that log
   bool may_cut_ = false;         // nodes may be told to set ticks past the saved mark aside
   bool took_in_lost_samples_ = false;

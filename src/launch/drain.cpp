@@ -11,6 +11,7 @@
 #include "client/node_poller.h"
 #include "launch/added_nodes.h"
 #include "launch/interrupts.h"
+#include "launch/node_round.h"
 #include "launch/this_machine.h"
 #include "model/wording.h"
 #include "store/layout.h"
@@ -92,6 +93,25 @@ class NodeDrain {
     }
   }
 
+  // A node that has just restarted may not know that a live run counts on it, so the leader has the last
+  // word.
+  bool does_without_it(RunId run) const {
+    const Bytes question = encode_envelope({run, msg::StatusRequest{.generation = 0, .nodes = 0}});
+    for (const auto& [from, status] : NodeRound(cluster_.nodes, key_).ask<msg::Status>(question)) {
+      if (status.role != msg::Status::Role::kLeader || !status.roster || !status.placement ||
+          status.progress.over())
+        continue;
+      const std::vector<NodeSpec>& nodes = status.roster->nodes;
+      const NodeId node = std::ranges::find(nodes, name_, &NodeSpec::name) - nodes.begin();
+      const auto has_it = [&](const auto& holders) {
+        return std::ranges::count(holders, node, &Holder::node) > 0;
+      };
+      return std::ranges::count(status.members, node) == 0 &&
+             std::ranges::none_of(status.placement->holders, has_it);
+    }
+    return false;
+  }
+
   // The nodes' own repair does the copying, since it no longer counts what this node has.
   void hand_over(RunId run) {
     const std::string id = layout::run_folder(run);
@@ -100,7 +120,10 @@ class NodeDrain {
       tell(msg::Drain::Step::kGoOn);
       ArchiveSurvey survey(cluster_.nodes, key_);
       check_heard(survey);
-      if (survey.is_live(run) || survey.knows_deleted(run)) return;
+      if (survey.knows_deleted(run) || (survey.is_live(run) && does_without_it(run))) return;
+      if (monotonic_now() > moved + kLongestStandstill)
+        refuse(fmt::format("the copying of run {} stands still; see the nodes' logs", id));
+      if (survey.is_live(run)) continue;
       std::vector<archive::Disk> disks = survey.disks(run, false);
       const archive::Assessment without = archive::assess(run, disks, survey.silent());
       const auto adds = [](const auto& order) {
@@ -114,8 +137,6 @@ class NodeDrain {
       std::int64_t total = 0;
       for (const archive::Disk& disk : disks) total += disk.inventory.bytes;
       if (std::exchange(bytes, total) != total) moved = monotonic_now();
-      if (monotonic_now() > moved + kLongestStandstill)
-        refuse(fmt::format("the copying of run {} stands still; see the nodes' logs", id));
     }
   }
 
@@ -128,8 +149,12 @@ class NodeDrain {
     if (!quorum.doubt.empty() && !silent.empty())
       refuse(fmt::format("the end of run {} is in doubt, since {}", id, quorum.doubt));
     const archive::Inventory* newest = archive::newest_of(disks);
+    const auto has_a_part = [&](const archive::Disk& disk) {
+      return disk.machine.name == name_ && !disk.inventory.holdings.empty();
+    };
+    // The copies of such a run cannot be counted.
     if (newest != nullptr && newest->entries > 0 && !newest->over &&
-        std::ranges::count(quorum.members, name_) > 0)
+        (std::ranges::count(quorum.members, name_) > 0 || std::ranges::any_of(disks, has_a_part)))
       refuse(fmt::format("run {} is halted; resume or stop it first", id));
   }
 

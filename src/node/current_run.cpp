@@ -149,7 +149,7 @@ Nanos CurrentRun::poll() {
   // Without a leader, all that it knows came from the disk.
   if (participant_ && outdated_ && !joining_ && !participant_->informed()) reload(participant_->id());
   if (participant_ && !joining_ && participant_->worth_reloading()) reload(participant_->id());
-  if (draining_) shelve();
+  if (draining_ && host_.now() >= joined_at_ + kTimeToHear) shelve();
   if (!participant_) return joining_ ? kNever : refounding_.left_until();
   run_host_->follow(identity_.names, *participant_->blueprint());
   participant_->set_draining(draining_);
