@@ -312,6 +312,18 @@ void spare_other_generations(const std::vector<Disk>& disks, const std::vector<s
   }
 }
 
+// With two copies of a stale log, its former members could elect a leader and go on from there.
+void await_whole_log(const std::vector<std::string>& silent, const Inventory& newest,
+                     Assessment& assessment) {
+  const auto is_silent = [&](NodeId member) { return std::ranges::count(silent, newest.nodes[member]) > 0; };
+  if (std::ranges::none_of(newest.members, is_silent)) return;
+  for (auto& [name, order] : assessment.orders) {
+    std::erase_if(order.transfers, [&](const Transfer& transfer) {
+      return transfer.unit.kind == Kind::kInputLog && transfer.unit.position < newest.entries;
+    });
+  }
+}
+
 bool any_member_retired(const std::vector<Disk>& disks, const std::vector<std::string>& silent) {
   return std::ranges::any_of(quorum_of(disks, silent).members, [&](const std::string& name) {
     const auto stays = [&](const Disk& disk) { return disk.machine.name == name && !disk.draining; };
@@ -347,6 +359,7 @@ Assessment assess(RunId run, const std::vector<Disk>& disks, const std::vector<s
   if (newest == nullptr) return {.shortfall = "the setup"};
   Assessment assessment = Assessor(run, disks, *newest, any_member_retired(disks, silent)).result;
   spare_other_generations(disks, silent, *newest, assessment);
+  await_whole_log(silent, *newest, assessment);
   for (const auto& [name, admission] : admissions(disks, silent))
     assessment.orders[name].admission = admission;
   return assessment;

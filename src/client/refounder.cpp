@@ -246,6 +246,8 @@ void Refounder::plan(bool left) {
     patient_ = true;
     return ask_all(left ? Step::kLeave : Step::kLook);
   }
+  // The run may have gone on between two answers, and the later one then knows of ticks that the log lacks.
+  if (!left && !plan_.obstacle.empty() && !std::exchange(looked_again_, true)) return ask_all(Step::kLook);
   failure_ = plan_.obstacle;
   if (intent_ == Intent::kStop && answering().empty())
     failure_ = mishap_.empty() ? "no node answers, so the run may still be going" : mishap_;

@@ -85,6 +85,7 @@ class Refounder final : public Actor {
   std::set<NodeId> unfit_;       // they failed at an order, and count as silent
   std::string mishap_;           // the last such failure, until there is a new plan
   bool any_busy_ = false;
+  bool looked_again_ = false;
   bool passed_over_ = false;  // a hung disk, in the present round of holdings
   bool patient_ = false;      // no plan could do without those
   std::string failure_;

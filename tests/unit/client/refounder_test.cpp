@@ -45,6 +45,27 @@ TEST_F(RefounderTest, NamesTheHungDisksThatItCannotDoWithoutAndWaitsForThem) {
   EXPECT_THROW(refounder.result(), RunError);
 }
 
+TEST_F(RefounderTest, LooksAgainBeforeItCallsTicksLostThatALateAnswerKnowsOf) {
+  Refounder refounder(host, *setup, {.tried = 1}, Intent::kResume);
+  const LogCopy log{.members = {0, 1, 2},
+                    .position = {{.round = 1}, 1},
+                    .commit = 1,
+                    .entries = {encode_entry(entry::Prepare{5, 1000})}};
+  const msg::Holdings holdings{
+      .roster = msg::Roster::of(*setup),
+      .known = Progress{.entries = 3, .saved = 64},
+      .log = encode(log),
+      .replica = {
+          .log = ReplicaState::Log::kIntact, .position = {0, 1, 0, 0, 1}, .members = {"n0", "n1", "n2"}}};
+  for (int look = 0; look < 2; ++look) {
+    EXPECT_FALSE(refounder.done());
+    for (NodeId node = 0; node < setup->nodes.size(); ++node)
+      refounder.receive(node, encode_envelope({setup->id, holdings}));
+    refounder.poll();
+  }
+  EXPECT_THROW(refounder.result(), RunError);
+}
+
 TEST_F(RefounderTest, CommitsOnTheFirstMemberLast) {
   const LogCopy log{.members = {0, 1, 2},
                     .position = {{.round = 1}, 1},
