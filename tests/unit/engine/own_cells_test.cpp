@@ -87,6 +87,16 @@ TEST(OwnCells, ExactCopesWithEqualTimeConstantsRotationAndStiffness) {
   EXPECT_NEAR(trace.probed(9, 2), 70, 2e-5);
 }
 
+TEST(OwnCells, VariablesThatTradeValuesReadTheOldOnesAtAnyWidth) {
+  const Trace trace = simulate(own_population(339, "da/dt = 0; db/dt = 0; dc/dt = 0",
+                                              "each_step = 'c = a; a = b; b = c'\ninitial = {a = 1, b = 2}") +
+                                   probe("m.p", "a"),
+                               3);
+  for (std::size_t cell = 0; cell < 339; ++cell) {
+    for (const Tick tick : {0, 1, 2}) ASSERT_EQ(trace.probed(tick, cell), 2 - tick % 2) << cell;
+  }
+}
+
 TEST(OwnCells, ASlowVariableDoesNotStallInSinglePrecision) {
   const Trace trace = simulate(
       "step = 0.1\n" + own_population(1, "dv/dt = -v/1e7", "initial = {v = 20}") + probe("m.p"), 1000);
