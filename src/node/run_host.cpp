@@ -42,6 +42,8 @@ class RunTickHost final : public TickHost {
   Nanos now() override { return host_->now(); }
   void post_back(std::function<void()> task) override { host_->post_back(std::move(task)); }
   void wake(unsigned threads) override { host_->wake(threads); }
+  std::optional<unsigned> core() override { return host_->core(); }
+  bool move_off(std::span<const unsigned> cores) override { return host_->move_off(cores); }
   void flush() override { host_->flush(); }
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override {
     host_->compute(rank, std::move(work), std::move(done));
