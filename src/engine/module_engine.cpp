@@ -109,7 +109,8 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
                      first_tick_ * steps_,
                      numerics_,
                      {&histories_.back(), 1},
-                     origins_of},
+                     origins_of,
+                     options.threads * options.share},
                     projection, std::exchange(built[index++], {}), learnt_, parallel);
       continue;
     }

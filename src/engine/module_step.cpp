@@ -166,7 +166,12 @@ std::size_t ModuleEngine::open(const Intake& intake) {
 
 void ModuleEngine::work(std::size_t piece) {
   if (pieces_are_slices_) return advance_round(slices_[piece]);
-  piece < learning_pieces_ ? learning_.work(piece) : delivery_.work(piece - learning_pieces_);
+  // The two kinds are mixed evenly, so that a thread that owns a run of pieces has its share of each.
+  const auto learning_before = [all = learning_pieces_ + delivery_pieces_, this](std::size_t index) {
+    return (index * learning_pieces_ + all - 1) / all;
+  };
+  const std::size_t before = learning_before(piece);
+  before < learning_before(piece + 1) ? learning_.work(before) : delivery_.work(piece - before);
 }
 
 std::size_t ModuleEngine::proceed() {

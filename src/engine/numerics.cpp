@@ -8,12 +8,10 @@
 #include <cmath>
 #include <numbers>
 
+#include "engine/series.h"
+
 namespace myelin::engine {
 namespace {
-
-// The first part has so few bits that its product with an exponent is exact.
-constexpr double kLn2High = 0x1.62e42feep-1;
-constexpr double kLn2Low = 0x1.a39ef35793c76p-33;
 
 // Every exception masked, rounding to nearest, denormal inputs and results zero.
 constexpr std::uint32_t kMxcsr = 0x9fc0;
@@ -26,24 +24,12 @@ double polynomial(const std::array<double, kTerms>& terms, double x) {
 }
 
 // For |x| up to 0.35.
-double small_exp_slope(double x) {
-  static constexpr auto kTerms = [] {
-    std::array<double, 13> terms{1};
-    for (std::size_t power = 1; power < terms.size(); ++power) terms[power] = terms[power - 1] / (power + 1);
-    return terms;
-  }();
-  return polynomial(kTerms, x);
-}
+double small_exp_slope(double x) { return polynomial(kExpSlopeTerms, x); }
 
 // For 1 + x between the square roots of a half and of two.
 double small_log1p(double x) {
-  static constexpr auto kTerms = [] {
-    std::array<double, 10> terms{};
-    for (std::size_t power = 0; power < terms.size(); ++power) terms[power] = 2.0 / (2 * power + 1);
-    return terms;
-  }();
   const double ratio = x / (2 + x);
-  return ratio * polynomial(kTerms, ratio * ratio);
+  return ratio * polynomial(kLogTerms, ratio * ratio);
 }
 
 }  // namespace

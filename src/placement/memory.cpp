@@ -33,7 +33,8 @@ double history_bytes(const Projection& projection, double targets, std::uint32_t
 
 double least_bytes(const Projection& projection, double targets, std::uint32_t steps) {
   const double synapses = projection.synapses() * targets / projection.to.size();
-  const double stored = projection.is_redrawn() ? 0 : kStoredSynapseBytes * synapses;
+  const double stored =
+      projection.is_redrawn() && !projection.plasticity ? 0 : kStoredSynapseBytes * synapses;
   if (!projection.plasticity || synapses == 0) return stored;
   const bool has_eligibility = projection.plasticity->rule == Plasticity::Rule::kDopamine;
   const double drawn = projection.plasticity->drawn.empty() ? 0 : kDrawnBytes;

@@ -1,8 +1,5 @@
 #include "engine/plasticity/bulk_kernels.h"
 
-#include <numeric>
-#include <utility>
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "engine/plasticity/bulk_kernels.cpp"
 #include <hwy/foreach_target.h>
@@ -12,188 +9,210 @@
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
-// Records push the sums out of the first-level cache, so adds wait until there are enough to bring them back.
-inline constexpr std::uint32_t kAddedAtOnce = 8192;
+// The step of a synapse that the kernel knows too little of.
+inline constexpr float kUnknown = 0x1p30F;
+inline constexpr std::size_t kBlock = 16;  // vectors
+inline constexpr std::size_t kAhead = 2 * kBlock;
+inline constexpr std::size_t kFetchedBefore = 8;  // subrows of a call, by the one before
 
-// What taking a chunk's steps leaves besides its weights.
-struct Outcome {
-  std::uint32_t unknown[kChunk];  // places in the chunk
-  std::uint32_t unknowns = 0;
-  std::uint32_t checksum = 0;
+// Up to kWidth neighbours in one subrow.
+struct SynapseVector {
+  std::uint32_t place;
+  std::uint16_t visit;
+  std::uint16_t size;
 };
 
-// In no order.
-HWY_INLINE void store_events(Words targets, Words weights, Event* events) {
-  auto* words = reinterpret_cast<std::uint32_t*>(events);
-#if HWY_TARGET <= HWY_SSE4
-  hn::StoreU(hn::InterleaveLower(kWord, targets, weights), kWord, words);
-  hn::StoreU(hn::InterleaveUpper(kWord, targets, weights), kWord, words + kWidth);
-#else
-  hn::StoreInterleaved2(targets, weights, kWord, words);
-#endif
+// Some vectors go through each stage together. In one long loop the processor would fill up with instructions
+// that wait for a record, and could not begin to load the next.
+struct Block {
+  std::span<const SynapseVector> vectors;
+  alignas(64) std::uint32_t targets[kBlock][kWidth];  // 0 in the lanes without a synapse
+  alignas(64) std::uint32_t offsets[kBlock][kWidth];  // of their records
+  alignas(64) std::uint32_t sent[kBlock][kWidth];
+  Words weights[kBlock];
+  Columns records[kBlock];
+  Floats steps[kBlock];
+};
+
+// Appends those of some visits.
+HWY_NOINLINE void list_vectors(const BulkJob& job, std::size_t first, std::size_t last,
+                               Appended<SynapseVector>& list) {
+  for (std::size_t visit = first; visit < last; ++visit) {
+    const std::uint32_t size = job.ends[visit] - job.firsts[visit];
+    const std::uint32_t count = (size + kWidth - 1) / kWidth;
+    SynapseVector* const vectors = list.room_for(count);
+    const hn::CappedTag<std::uint64_t, 8> tag;
+    auto some = hn::Set(tag, job.firsts[visit] | visit << 32U | std::uint64_t{kWidth} << 48U) +
+                hn::ShiftLeft<std::countr_zero(kWidth)>(hn::Iota(tag, 0));
+    // Mostly one turn, which can be foreseen.
+    for (std::size_t at = 0; at < count;) {
+#pragma GCC unroll 4
+      for (std::size_t lane = 0; lane < kLanes; lane += hn::MaxLanes(tag), at += hn::MaxLanes(tag)) {
+        hn::StoreU(some, tag, reinterpret_cast<std::uint64_t*>(vectors + at));
+        some += hn::Set(tag, kWidth * hn::MaxLanes(tag));
+      }
+    }
+    vectors[size / kWidth].size = size % kWidth;
+    list.end_at(vectors + count);
+  }
 }
 
-template <class Weight>
-HWY_NOINLINE void take_steps(const PlasticSynapses& synapses, Steps& steps, Chunk<Weight>& chunk,
-                             Outcome& outcome, Event* events) {
-  std::fill_n(steps.weights + chunk.size, kLanes, kUnknown);
-  const bool has_eligibilities = sizeof(Weight) == 4 && synapses.eligibilities.data() != nullptr;
-  Ints least = hn::Set(kInt, synapses.least);
-  Ints full = hn::Set(kInt, synapses.full);
-  Words checksum = splat_word(0);
-  std::uint32_t* unknowns = outcome.unknown;
-  for (std::size_t at = 0, size = chunk.size; at < size; at += kWidth) {
-    const Words targets = hn::Load(kWord, chunk.targets + at);
-    const Words dither = TermsOfLanes(chunk.owners + at).words(chunk.seeds) + targets * splat_word(kStir);
+HWY_NOINLINE void read_block(const BulkJob& job, Block& block) {
+  const std::uint16_t* near = job.synapses.targets.data();
+  const std::uint8_t* far = job.synapses.far_targets.data();
+  const std::uint32_t* wide = job.synapses.wide_weights.data();
+  for (std::size_t index = 0; const auto [place, visit, size] : block.vectors) {
+    Words targets = widened(near + place);
+    if (HWY_UNLIKELY(far != nullptr)) targets |= hn::ShiftLeft<16>(widened(far + place));
+    targets = hn::IfThenElseZero(hn::FirstN(kWord, size), targets);
+    hn::Store(targets, kWord, block.targets[index]);
+    hn::Store(offsets_of_records(targets), kWord, block.offsets[index]);
+    block.weights[index++] = HWY_LIKELY(wide != nullptr)
+                                 ? load_first(wide + place, size)
+                                 : load_first(&job.synapses.narrow_weights[place], size);
+  }
+}
+
+HWY_NOINLINE void read_records(const BulkJob& job, Block& block) {
+  const TargetRecord* records = job.terms.records + (job.slots.first - job.synapses.slots.first);
+  for (std::size_t index = 0, count = block.vectors.size(); index < count; ++index)
+    block.records[index] = load_records(records, block.offsets[index]);
+}
+
+// Meanwhile memory is idle, so it fetches as many vectors from `ahead` on.
+template <class Kernel>
+HWY_NOINLINE void find_steps(const Kernel kernel, const BulkJob& job, Block& block,
+                             const SynapseVector* ahead, Words& checksum) {
+  const std::uint16_t* targets = job.synapses.targets.data();
+  const std::uint32_t* weights = job.synapses.wide_weights.data();
+  const RowTerms* visits = job.visits.data();
+  for (std::size_t index = 0; const auto [place, visit, size] : block.vectors) {
+    __builtin_prefetch(targets + ahead[index].place + kWidth - 1);
+    __builtin_prefetch(weights + ahead[index].place + kWidth - 1);
+    const RowTerms& terms = visits[visit];
+    const RowLanes row{splat(terms.scale), splat_word(terms.limits), splat(terms.depression)};
+    SynapseLanes lanes{hn::Load(kWord, block.targets[index]), block.records[index], block.weights[index],
+                       splat(0)};
+    constexpr bool kHasEligibilities = std::is_same_v<Kernel, DopamineKernel>;
+    auto* const eligibilities = reinterpret_cast<std::uint32_t*>(job.synapses.eligibilities.data());
+    const Words before = kHasEligibilities ? load_first(eligibilities + place, size) : splat_word(0);
+    lanes.eligibilities = floats_in(before);
+    const auto [step, unknown] = kernel(row, lanes);
+    block.steps[index++] = hn::IfThenElse(unknown, splat(kUnknown), step);
+    if (!kHasEligibilities || !job.stores) continue;
+    const Mask known = hn::AndNot(unknown, hn::FirstN(kFloat, size));
+    const Words after = hn::BitCast(kWord, lanes.eligibilities);
+    store_first(either(known, after, before), size, eligibilities + place);
+    const Words dither =
+        splat_word(dither_of(terms.seed, job.slots.first)) + lanes.targets * splat_word(kStir);
+    checksum += either(known, after, splat_word(0)) * (hn::Not(dither) | splat_word(1));
+  }
+}
+
+HWY_NOINLINE void take_steps(const BulkJob& job, Block& block, Words& total) {
+  Words checksum = total;
+  const Ints least = hn::Set(kInt, job.synapses.least);
+  const Ints full = hn::Set(kInt, job.synapses.full);
+  const Words of_first_slot = splat_word(dither_of(0, job.slots.first));
+  const RowTerms* visits = job.visits.data();
+  const bool stores = job.stores;
+  std::uint32_t* wide = job.synapses.wide_weights.data();
+  std::uint32_t* leftovers = job.leftovers.room_for(kBlock * kWidth);
+  // A teacher leaves too many for a branch to pay.
+  const bool leaves_many = std::holds_alternative<TeacherTerms>(job.terms.rule);
+  for (std::size_t index = 0; const auto [place, visit, size] : block.vectors) {
+    const Words targets = hn::Load(kWord, block.targets[index]);
+    const Words before = block.weights[index];
+    const Floats step = block.steps[index];
+    const Mask unknown = hn::And(hn::FirstN(kFloat, size), step == splat(kUnknown));
+    const Mask known = hn::AndNot(unknown, hn::FirstN(kFloat, size));
+    if (leaves_many || !hn::AllFalse(kFloat, unknown)) leftovers = append_lanes(unknown, place, leftovers);
+    const Words dither = splat_word(visits[visit].seed) + of_first_slot + targets * splat_word(kStir);
     const Floats fraction =
         as_floats(hn::ShiftRight<32 - kDitherBits>(dither)) * splat(1.0F / (1U << kDitherBits));
-    const Floats step = hn::Load(kFloat, steps.weights + at);
-    const Mask unknown = step == splat(kUnknown);
-    unknowns = append_fired(unknown, at, unknowns);
-    const Words before = widened(chunk.weights + at);
     const Ints moved = hn::BitCast(kInt, before + truncated(hn::Floor(step + fraction)));
     const Words after = hn::BitCast(kWord, hn::Min(hn::Max(moved, least), full));
-    chunk.set_weights(at, either(unknown, before, after));
-    const Words sent = either(unknown, splat_word(0), after);
-    if (events != nullptr) store_events(targets, sent, events + at);
+    const Words sent = either(known, after, splat_word(0));
+    hn::Store(sent, kWord, block.sent[index++]);
+    if (!stores) continue;
     checksum += sent * (dither | splat_word(1));
-    if (!has_eligibilities) continue;
-    const Words eligibilities = hn::BitCast(kWord, hn::Load(kFloat, steps.eligibilities + at));
-    hn::Store(either(unknown, hn::Load(kWord, chunk.eligibilities + at), eligibilities), kWord,
-              chunk.eligibilities + at);
-    checksum += either(unknown, splat_word(0), eligibilities) * (hn::Not(dither) | splat_word(1));
+    const Words kept = either(known, after, before);
+    HWY_LIKELY(wide != nullptr) ? store_first(kept, size, wide + place)
+                                : store_first(kept, size, &job.synapses.narrow_weights[place]);
   }
-  outcome.unknowns = std::lower_bound(outcome.unknown, unknowns, chunk.size) - outcome.unknown;
-  // Not SumOfLanes(), which on AVX-512 adds them as signed, and overflows.
-  std::array<std::uint32_t, kWidth> lanes;
-  hn::StoreU(checksum, kWord, lanes.data());
-  outcome.checksum = std::reduce(lanes.begin(), lanes.end());
+  total = checksum;
+  job.leftovers.end_at(leftovers);
 }
 
-HWY_INLINE bool is_wanted(std::uint32_t target, const StripSums& to) {
-  return target + to.first_slot - to.wanted.first < to.wanted.size();
+HWY_NOINLINE void send_block(const BulkJob& job, Block& block) {
+  const NeuronRange wanted = job.sent->wanted();
+  const bool are_all_wanted = wanted.size() == job.slots.size();
+  SentWeights& sent = *job.sent;
+  std::uint64_t events = 0;
+  for (std::size_t index = 0; !are_all_wanted && index < block.vectors.size(); ++index) {
+    const auto lanes =
+        hn::And(hn::FirstN(kWord, block.vectors[index].size),
+                hn::Load(kWord, block.targets[index]) - splat_word(wanted.first) < splat_word(wanted.size()));
+    hn::Store(hn::IfThenElseZero(lanes, hn::Load(kWord, block.sent[index])), kWord, block.sent[index]);
+    events += hn::CountTrue(kWord, lanes);
+  }
+  std::uint32_t synapses = 0;
+  std::uint32_t widest = 0;
+  for (const SynapseVector vector : block.vectors) {
+    synapses += vector.size;
+    widest = std::max<std::uint32_t>(widest, vector.size);
+  }
+  sent.events += are_all_wanted ? synapses : events;
+  // An empty lane's 0 costs less than a branch on each vector's size.
+  constexpr std::size_t kFew = std::min(kWidth, 4U);
+  for (std::size_t index = 0, count = block.vectors.size(); index < count; ++index) {
+#pragma GCC unroll 4
+    for (std::size_t lane = 0; lane < kWidth; lane += kFew) {
+      if (lane < widest) sent.add<kFew>(block.targets[index] + lane, block.sent[index] + lane);
+    }
+  }
 }
 
-// Drops the events of another part's targets.
-inline void add_own(std::span<Event> events, const StripSums& to, bool are_all_own) {
-  if (!are_all_own) {
-    std::size_t count = 0;
-    for (const Event event : events) {
-      events[count] = event;
-      count += is_wanted(event.target, to) ? 1 : 0;
-    }
-    events = events.first(count);
+template <class Kernel>
+HWY_NOINLINE std::uint32_t visit_subrows(const Kernel& kernel, const BulkJob& job) {
+  thread_local Appended<SynapseVector> memory;
+  Appended<SynapseVector>& list = memory;
+  const std::size_t visits = job.visits.size();
+  job.synapses.fetch_starts({job.firsts + std::min(kFetchedBefore, job.located),
+                             job.firsts + std::min(visits + kFetchedBefore, job.located)});
+  list_vectors(job, 0, visits, list);
+  const std::size_t count = list.size();
+  for (std::size_t visit = visits; visit < std::min(2 * visits, job.located) && list.size() < count + kAhead;
+       ++visit)
+    list_vectors(job, visit, visit + 1, list);
+  list.end_at(std::fill_n(list.room_for(kAhead), kAhead, SynapseVector{}));
+  const std::span<const SynapseVector> vectors = list.take();
+  Block block;
+  Words checksum = splat_word(0);
+  for (std::size_t first = 0; first < count; first += kBlock) {
+    block.vectors = vectors.subspan(first, std::min(kBlock, count - first));
+    read_block(job, block);
+    if (job.terms.records != nullptr) read_records(job, block);
+    find_steps(kernel, job, block, &vectors[first + kAhead], checksum);
+    take_steps(job, block, checksum);
+    if (job.sent != nullptr) send_block(job, block);
   }
-  sum_events(events, to);
+  return sum_of(checksum);
 }
 
-// Cuts subrows into runs, and has their memory fetched.
-template <class Weight>
-class RunFinder {
- public:
-  RunFinder(const BulkJob& job, const Weight* weights) : job_(job), weights_(weights) {}
-
-  HWY_NOINLINE std::span<const Run> next(std::array<Run, kRuns>& runs) {
-    const std::uint32_t visits = job_.visits.size();
-    const std::uint32_t* firsts = job_.firsts;
-    const std::uint32_t* ends = job_.ends;
-    std::uint32_t visit = visit_;
-    std::uint32_t index = index_;
-    std::size_t count = 0;
-    while (count < kRuns && visit < visits) {
-      const std::uint32_t left = ends[visit] - firsts[visit] - index;
-      runs[count] = {visit, index, firsts[visit] + index, std::min(left, kRun)};
-      count += left != 0 ? 1 : 0;
-      if (HWY_UNLIKELY(left > kRun)) {
-        asm("");  // or this would be no branch, and each turn would wait for the last one's loads
-        index += kRun;
-      } else {
-        index = 0;
-        ++visit;
-      }
-    }
-    visit_ = visit;
-    index_ = index;
-    while (fetched_ < std::min(visit + 1, visits))
-      fetch({fetched_, std::min(fetched_ + kFetchedAtOnce, visits)});
-    return std::span(runs).first(count);
+std::uint32_t visit_all(const BulkJob& job) {
+  if (const auto* terms = std::get_if<CodedTerms>(&job.terms.rule)) {
+    const Bounds bounds(job.synapses);
+    return terms->soft_plus ? visit_subrows(CodedKernel<true>{*terms, bounds}, job)
+                            : visit_subrows(CodedKernel<false>{*terms, bounds}, job);
   }
-
- private:
-  static constexpr std::uint32_t kFetchedAtOnce = 256;
-
-  // A whole run, since a load waits for its masked lanes too. The processor finds the rest of a long subrow
-  // itself.
-  void fetch(NeuronRange visits) {
-    Burst burst;
-    const auto add = [&](const auto* column) {
-      std::uintptr_t* lines = burst.room_for(3 * visits.size());
-      for (std::uint32_t visit = visits.first; visit < visits.last; ++visit) {
-        lines[0] = std::bit_cast<std::uintptr_t>(column + job_.firsts[visit]);
-        lines[1] = lines[0] + kCacheLine;
-        lines[2] = lines[1] + kCacheLine;
-        const std::uint32_t size = job_.ends[visit] - job_.firsts[visit];
-        lines += size == 0 ? 0 : size > kRun || sizeof *column == 4 ? 3 : 2;
-      }
-      burst.end_at(lines);
-    };
-    add(weights_);
-    if (!job_.synapses.are_redrawn()) add(job_.synapses.targets.data());
-    if (const std::uint8_t* floats = job_.synapses.eligibilities.data())
-      add(reinterpret_cast<const float*>(floats));
-    burst.fetch();
-    fetched_ = visits.last;
-  }
-
-  const BulkJob& job_;
-  const Weight* weights_;
-  std::uint32_t visit_ = 0;
-  std::uint32_t index_ = 0;
-  std::uint32_t fetched_ = 0;
-};
-
-template <class Weight>
-Tally visit_chunks(const BulkJob& job, Weight* weights) {
-  const NeuronRange slots = job.slots();
-  std::array<Event, kAddedAtOnce + kChunk> events;
-  std::size_t waiting = 0;
-  const bool are_all_own = overlap(slots, job.synapses.own_slots).size() == slots.size();
-  Chunk<Weight> chunk;
-  Steps steps;
-  Outcome outcome;
-  Tally tally;
-  RunFinder<Weight> finder(job, weights);
-  std::array<Run, kRuns> memory;
-  for (std::span<const Run> runs = finder.next(memory); !runs.empty(); runs = finder.next(memory)) {
-    chunk.fill(job, weights, runs);
-    std::visit([&](const auto& terms) { find_steps(terms, job, chunk, steps); }, job.terms.rule);
-    take_steps(job.synapses, steps, chunk, outcome, job.sums == nullptr ? nullptr : &events[waiting]);
-    if (job.stores) {
-      chunk.put_back(job, weights, runs);
-      tally.checksum += outcome.checksum;
-    }
-    if (job.sums != nullptr) {
-      waiting += round_up(chunk.size, kWidth);
-      if (waiting >= kAddedAtOnce)
-        add_own({events.data(), std::exchange(waiting, 0)}, *job.sums, are_all_own);
-      tally.events += are_all_own ? chunk.size
-                                  : std::ranges::count_if(
-                                        std::span(chunk.targets, chunk.size),
-                                        [&](std::uint32_t target) { return is_wanted(target, *job.sums); });
-    }
-    for (const std::uint32_t at : std::span(outcome.unknown, outcome.unknowns)) {
-      const std::uint32_t owner = chunk.owners[at];
-      job.leftovers.push_back(
-          {runs[owner].visit, runs[owner].index + at - chunk.starts[owner], slots.first + chunk.targets[at]});
-    }
-  }
-  if (waiting > 0) add_own({events.data(), waiting}, *job.sums, are_all_own);
-  return tally;
-}
-
-Tally visit_all(const BulkJob& job) {
-  return job.synapses.are_narrow() ? visit_chunks(job, job.synapses.narrow_weights.data())
-                                   : visit_chunks(job, job.synapses.wide_weights.data());
+  if (const auto* terms = std::get_if<StdpTerms>(&job.terms.rule))
+    return visit_subrows(StdpKernel{*terms, job}, job);
+  if (const auto* terms = std::get_if<DopamineTerms>(&job.terms.rule))
+    return visit_subrows(DopamineKernel{*terms, job}, job);
+  if (const auto* terms = std::get_if<TeacherTerms>(&job.terms.rule))
+    return visit_subrows(TeacherKernel{*terms, job.slots.first}, job);
+  return visit_subrows(ScalingKernel{}, job);
 }
 
 void age_all(std::span<TargetRecord> records, std::uint16_t more) {
@@ -215,7 +234,7 @@ namespace myelin::engine {
 HWY_EXPORT(visit_all);
 HWY_EXPORT(age_all);
 
-Tally visit_in_bulk(const BulkJob& job) { return HWY_DYNAMIC_DISPATCH(visit_all)(job); }
+std::uint32_t visit_in_bulk(const BulkJob& job) { return HWY_DYNAMIC_DISPATCH(visit_all)(job); }
 
 void age_codes(std::span<TargetRecord> records, std::uint16_t more) {
   HWY_DYNAMIC_DISPATCH(age_all)(records, more);

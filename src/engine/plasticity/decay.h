@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numbers>
+#include <span>
 
 #include "base/types.h"
 #include "engine/numerics.h"
@@ -17,6 +18,7 @@ class Decay {
     for (Tick age = 0; age <= oldest; ++age) shares_[age] = exp(-age / tau);
   }
   double operator()(Tick age) const { return shares_[std::min<std::size_t>(age, shares_.size() - 1)]; }
+  std::span<const double> shares() const { return shares_; }
 
  private:
   std::vector<double> shares_;

@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "base/codec.h"
-#include "engine/plasticity/modulation.h"
+#include "engine/plasticity/exact_kernels.h"
 #include "engine/plasticity/spike_codes.h"
 
 namespace myelin::engine {
@@ -48,13 +48,13 @@ class Dopamine final : public PlasticityRule {
     return pairing_.fire(age, trace);
   }
   Tick present(Tick tick, Tick delay) const override { return tick + pairing_.lead(delay); }
-  void prefetch(std::uint32_t slot) const override { pairing_.prefetch(slot); }
+  void prefetch(NeuronRange slots) const override { pairing_.prefetch_lists(slots); }
   Bytes save() const override { return encode(State{pairing_.save(), modulation_.save()}); }
   void load(ByteView saved, Tick tick) override {
     auto [traces, channels] = decode<State>(saved);
     pairing_.load(std::move(traces), tick);
     if (codes_) codes_->restore(tick);
-    modulation_.load(std::move(channels));
+    modulation_.load(channels, tick);
   }
 
   bool has_kernel() const override { return codes_.has_value(); }
@@ -75,7 +75,11 @@ class Dopamine final : public PlasticityRule {
     if (stretch.ends_in_amendment) --paired.to;
     Stretch overtaken = stretch.overtaken();
     --overtaken.to;
-    for (std::size_t index = 0; index < values.slots.size(); ++index) {
+    const ExactKernels* kernels = exact_kernels_for(pairing_, stretch);
+    std::size_t index =
+        kernels == nullptr ? 0 : kernels->dopamine(spec_, modulation_, pairing_, stretch, paired, values);
+    for (const std::uint32_t slot : values.slots.subspan(index)) pairing_.prefetch(slot);
+    for (; index < values.slots.size(); ++index) {
       const std::uint32_t slot = values.slots[index];
       double eligibility = values.eligibilities[index];
       Tick reached = stretch.from;

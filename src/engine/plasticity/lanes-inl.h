@@ -6,6 +6,8 @@
 #define MYELIN_ENGINE_LANES_INL_H
 #endif
 
+#include <numeric>
+
 #include "engine/plasticity/kernel_terms.h"
 #include "engine/synapse_draw-inl.h"
 
@@ -32,20 +34,37 @@ HWY_INLINE Words widened(const Narrow* from) {
   }
 }
 
-// Gives each lane the term of its run. A vector has no more runs than lanes.
-class TermsOfLanes {
- public:
-  HWY_INLINE explicit TermsOfLanes(const std::uint8_t* owners)
-      : first_(*owners), lanes_(hn::IndicesFromVec(kWord, widened(owners) - splat_word(first_))) {}
-  HWY_INLINE Words words(const std::uint32_t* terms) const {
-    return hn::TableLookupLanes(hn::LoadU(kWord, terms + first_), lanes_);
+// Touches no more than `count`, since the next values may be another thread's. The other lanes are 0.
+template <class Value>
+HWY_INLINE Words load_first(const Value* from, std::uint32_t count) {
+  if constexpr (sizeof(Value) == 4 && HWY_TARGET <= HWY_AVX2) {
+    return hn::MaskedLoad(hn::FirstN(kWord, count), kWord, from);
+  } else {
+    std::array<Value, kWidth> lanes{};
+    std::copy_n(from, count, lanes.begin());
+    return widened(lanes.data());
   }
-  HWY_INLINE Floats floats(const std::uint32_t* terms) const { return floats_in(words(terms)); }
+}
 
- private:
-  std::uint32_t first_;
-  decltype(hn::IndicesFromVec(kWord, Words())) lanes_;
-};
+template <class Value>
+HWY_INLINE void store_first(Words values, std::uint32_t count, Value* to) {
+  if constexpr (sizeof(Value) == 4 && HWY_TARGET <= HWY_AVX2) {
+    // Under AVX2 a masked store takes many times as long.
+    if (HWY_TARGET == HWY_AVX2 && count == kWidth) return hn::StoreU(values, kWord, to);
+    hn::BlendedStore(values, hn::FirstN(kWord, count), kWord, to);
+  } else {
+    std::array<std::uint32_t, kWidth> lanes;
+    hn::StoreU(values, kWord, lanes.data());
+    std::copy_n(lanes.begin(), count, to);
+  }
+}
+
+// Not SumOfLanes(), which on AVX-512 adds them as signed, and overflows.
+HWY_INLINE std::uint32_t sum_of(Words values) {
+  std::array<std::uint32_t, kWidth> lanes;
+  hn::StoreU(values, kWord, lanes.data());
+  return std::reduce(lanes.begin(), lanes.end());
+}
 
 // The four words of each lane's record.
 struct Columns {
@@ -55,28 +74,35 @@ struct Columns {
   Words fourth;
 };
 
+// In bytes, which saves an instruction for each load.
+HWY_INLINE Words offsets_of_records(Words indices) { return hn::ShiftLeft<4>(indices); }
+
 #if HWY_TARGET <= HWY_SSE4
 
-// The records of every fourth lane.
-template <class Tag, class Record>
-HWY_INLINE hn::Vec<Tag> load_quads(Tag tag, const Record* records, const std::uint32_t* indices) {
-  if constexpr (hn::MaxLanes(Tag()) == 4) {
-    return hn::Load(tag, reinterpret_cast<const std::uint32_t*>(records + *indices));
-  } else {
-    const hn::Half<Tag> half;
-    return hn::Combine(tag, load_quads(half, records, indices + hn::MaxLanes(half)),
-                       load_quads(half, records, indices));
-  }
+// The 16 bytes at every so many of the offsets.
+template <std::size_t kEvery>
+HWY_INLINE Words load_quads(const void* records, const std::uint32_t* offsets) {
+  const auto quad = [&](std::size_t index) MYELIN_INLINE {
+    return _mm_load_si128(
+        reinterpret_cast<const __m128i*>(static_cast<const char*>(records) + offsets[index * kEvery]));
+  };
+#if HWY_TARGET <= HWY_AVX3
+  const auto two = _mm512_inserti32x4(_mm512_castsi128_si512(quad(0)), quad(1), 1);
+  return {_mm512_inserti32x4(_mm512_inserti32x4(two, quad(2), 2), quad(3), 3)};
+#elif HWY_TARGET == HWY_AVX2
+  return {_mm256_inserti128_si256(_mm256_castsi128_si256(quad(0)), quad(1), 1)};
+#else
+  return {quad(0)};
+#endif
 }
 
 // In a fraction of the time of four gathers.
-template <class Record>
-HWY_INLINE Columns load_records(const Record* records, const std::uint32_t* indices) {
+HWY_INLINE Columns load_records(const void* records, const std::uint32_t* offsets) {
   const hn::Repartition<std::uint64_t, decltype(kWord)> wide;
-  const Words a = load_quads(kWord, records, indices);
-  const Words b = load_quads(kWord, records, indices + 1);
-  const Words c = load_quads(kWord, records, indices + 2);
-  const Words d = load_quads(kWord, records, indices + 3);
+  const Words a = load_quads<4>(records, offsets);
+  const Words b = load_quads<4>(records, offsets + 1);
+  const Words c = load_quads<4>(records, offsets + 2);
+  const Words d = load_quads<4>(records, offsets + 3);
   const auto low_ab = hn::BitCast(wide, hn::InterleaveLower(kWord, a, b));
   const auto low_cd = hn::BitCast(wide, hn::InterleaveLower(kWord, c, d));
   const auto high_ab = hn::BitCast(wide, hn::InterleaveUpper(kWord, a, b));
@@ -90,10 +116,10 @@ HWY_INLINE Columns load_records(const Record* records, const std::uint32_t* indi
 #else
 
 template <class Record>
-Columns load_records(const Record* records, const std::uint32_t* indices) {
+Columns load_records(const Record* records, const std::uint32_t* offsets) {
   const auto word = [&](std::size_t column) {
-    return each_lane(hn::LoadU(kWord, indices), [&](std::uint32_t index) {
-      return std::bit_cast<std::array<std::uint32_t, 4> >(records[index])[column];
+    return each_lane(hn::LoadU(kWord, offsets), [&](std::uint32_t offset) {
+      return std::bit_cast<std::array<std::uint32_t, 4> >(records[offset / sizeof(Record)])[column];
     });
   };
   return {word(0), word(1), word(2), word(3)};
@@ -104,7 +130,7 @@ Columns load_records(const Record* records, const std::uint32_t* indices) {
 template <class Record>
 HWY_INLINE Columns load_records(const Record* records, Words indices) {
   alignas(64) std::array<std::uint32_t, kWidth> listed;
-  hn::Store(indices, kWord, listed.data());
+  hn::Store(offsets_of_records(indices), kWord, listed.data());
   asm("" : "+m"(listed));  // or each would be extracted from the register
   return load_records(records, listed.data());
 }

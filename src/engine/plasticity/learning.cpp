@@ -1,5 +1,7 @@
 #include "engine/plasticity/learning.h"
 
+#include <atomic>
+
 #include "base/codec.h"
 #include "base/hash.h"
 #include "engine/numerics.h"
@@ -48,7 +50,7 @@ std::size_t Learning::open(Tick tick, const Intake& intake, unsigned threads, bo
   threads_ = threads;
   sending_ = sending;
   tally_ = {};
-  for (PlasticProjection& projection : projections_) tally_.checksum += projection.open(tick, intake);
+  for (PlasticProjection& projection : projections_) projection.open(tick, intake);
   return begin(Pass::kLearning);
 }
 
@@ -60,43 +62,65 @@ std::size_t Learning::begin(Pass pass) {
   for (PlasticProjection& projection : projections_) {
     projection.begin(pass, tick_, sending_);
     now.units.push_back(projection.unit_sent());
-    for (std::uint32_t strip = 0; strip < projection.synapses().shape.strips; ++strip)
+    for (std::uint32_t strip = 0; strip < projection.synapses().strips; ++strip)
       now.cost += projection.load_of(strip).cost;
   }
-  // With two for each thread, a slow one leaves work for the others.
+  // With several for each thread, a slow one leaves work for the others.
   now.count =
-      now.cost == 0 ? 0 : std::clamp<Cost>(now.cost / kWorthAPiece, 1, threads_ == 1 ? 1 : 2 * threads_);
+      now.cost == 0 ? 0 : std::clamp<Cost>(now.cost / kWorthAPiece, 1, threads_ == 1 ? 1 : 4 * threads_);
   while (now.pieces.size() < now.count) now.pieces.emplace_back();
+  static std::atomic<std::uint64_t> passes = 0;
+  now.number = now.count > 1 ? ++passes : 0;
   if (now.count > 1) return now.count + (pass == Pass::kLearning ? 1 : 0);
   if (now.count == 1) visit(0);
+  if (pass == Pass::kLearning) take_spikes();
   return proceed();
+}
+
+void Learning::take_spikes() {
+  for (PlasticProjection& projection : projections_) tally_.checksum += projection.take_spikes(tick_);
 }
 
 void Learning::work(std::size_t piece) {
   const FloatMode mode;
-  if (piece < stage().count) return visit(piece);
+  if (pass_ != Pass::kLearning) return visit(piece);
+  if (piece > 0) return visit(piece - 1);
+  take_spikes();
   for (PlasticProjection& projection : projections_) projection.plan(tick_);
 }
 
+// A thread goes on with those of its last piece, since further sums would have to be cleared and joined.
+Learning::Piece& Learning::results_for(std::size_t piece) {
+  thread_local std::uint64_t last_pass = 0;
+  thread_local std::size_t first_piece = 0;
+  Piece& own = stage().pieces[piece];
+  own.space.begin();
+  own.sums.clear();
+  own.tally = {};
+  own.last_strip.reset();
+  if (stage().count == 1) return own;
+  if (std::exchange(last_pass, stage().number) != stage().number) first_piece = piece;
+  return stage().pieces[first_piece];
+}
+
 void Learning::visit(std::size_t piece) {
-  auto& [space, sums, tally] = stage().pieces[piece];
-  space.begin();
-  sums.clear();
-  tally = {};
+  auto& [space, sums, tally, last_strip] = results_for(piece);
   Portion portion(stage().cost, piece, stage().count);
   Upcoming nothing(nullptr, 0, 0, 0);
   for (std::uint32_t index = 0; PlasticProjection & projection : projections_) {
     const PlasticSynapses& synapses = projection.synapses();
-    for (std::uint32_t strip = 0; strip < synapses.shape.strips; ++strip) {
+    for (std::uint32_t strip = 0; strip < synapses.strips; ++strip) {
       const NeuronRange rows = portion.take(projection.load_of(strip));
       if (is_empty(rows)) continue;
+      const bool is_new = std::exchange(last_strip, std::pair(index, strip)) != std::pair(index, strip);
+      if (is_new) projection.warm(strip, rows.size());
       std::optional<StripSums> to;
       if (projection.sends()) {
-        const NeuronRange slots = synapses.shape.slots_of_strip(strip);
-        PartialSums& part = space.open(index, {slots.first / kLanes * kLanes, slots.last});
+        const NeuronRange slots = synapses.slots_of_strip(strip);
+        if (is_new) sums.push_back(&space.open(index, {slots.first / kLanes * kLanes, slots.last}));
+        PartialSums& part = *sums.back();
         part.touched = overlap(slots, synapses.own_slots);
         to.emplace(part.sums + slots.first % kLanes, slots.first, part.carries, nothing, part.touched);
-        sums.push_back(&part);
       }
       tally.add(projection.visit(strip, rows, to ? &*to : nullptr));
     }

@@ -27,7 +27,7 @@ class Learning {
   // As in Engine, but every tick must be closed before the next is opened. Without `sending`, synapses learn
   // and no input is summed.
   std::size_t open(Tick tick, const Intake& intake, unsigned threads, bool sending);
-  void work(std::size_t piece);  // the last of several that learn plans for the next tick
+  void work(std::size_t piece);  // the first of several that learn plans for the next tick
   std::size_t proceed();
   // Then this adds the input that was taken in `lag` ticks ago to some slots of one band.
   void deliver(Tick lag, NeuronRange slots, SumSpace& space, CellState& state) const;
@@ -48,13 +48,15 @@ class Learning {
   using Pass = PlasticProjection::Pass;
   struct alignas(64) Piece {
     SumSpace space;
-    std::vector<const PartialSums*> sums;  // whose channel is the projection's place here
+    std::vector<PartialSums*> sums;  // whose channel is the projection's place here
     Tally tally;
+    std::optional<std::pair<std::uint32_t, std::uint32_t>> last_strip;  // and its projection, first
   };
   struct Stage {
     std::deque<Piece> pieces;
     std::size_t count = 0;
     Cost cost = 0;
+    std::uint64_t number = 0;  // that no other pass in the process has
     // By projection.
     std::vector<std::vector<const PartialSums*>> sums;
     std::vector<float> units;
@@ -62,6 +64,8 @@ class Learning {
 
   Stage& stage() { return stages_[static_cast<std::size_t>(pass_)]; }
   std::size_t begin(Pass pass);
+  void take_spikes();
+  Piece& results_for(std::size_t piece);
   void visit(std::size_t piece);
 
   std::deque<PlasticProjection> projections_;  // one for each group of bundles

@@ -1,11 +1,15 @@
 #include "engine/plasticity/modulation.h"
 
 #include <cmath>
-#include <ranges>
 
 #include "base/errors.h"
 
 namespace myelin::engine {
+namespace {
+
+constexpr Tick kNoTurnYet = INT64_MAX;
+
+}  // namespace
 
 Modulation::Modulation(const RuleContext& context, Tick depth)
     : spec_(context.plasticity),
@@ -36,56 +40,61 @@ Modulation::Modulation(const RuleContext& context, Tick depth)
   channel_of_ = Divider(width);
   first_channel_ = channel_of_(context.synapses.slots.first - slots.first);
   kept_ = {slots.first + first_channel_ * width, width};
-  channels_.resize(
-      channel_of_(context.synapses.slots.last - 1 - kept_.first_slot) + 1,
-      {0, std::vector<double>(places_), std::vector<double>(places_), std::vector<std::uint64_t>(places_)});
+  levels_.resize(channel_of_(context.synapses.slots.last - 1 - kept_.first_slot) + 1);
+  falling_.resize(levels_.size());
+  integrals_ = variations_ = std::vector<double>(levels_.size() * places_);
+  turns_.resize(integrals_.size());
+  next_turns_.resize(integrals_.size(), kNoTurnYet);
 }
 
 void Modulation::raise_levels(Tick tick, const Intake& intake) {
   if (!spikes_) {
     const std::vector<float>& sample = intake.samples[sample_];
-    MYELIN_CHECK(sample.empty() || sample.size() >= first_channel_ + channels_.size());
-    for (std::size_t index = 0; !sample.empty() && index < channels_.size(); ++index) {
-      channels_[index].level = std::clamp(sample[first_channel_ + index] * gain_, limits::kAmplitude.least,
-                                          limits::kAmplitude.most);
+    MYELIN_CHECK(sample.empty() || sample.size() >= first_channel_ + levels_.size());
+    for (std::size_t index = 0; !sample.empty() && index < levels_.size(); ++index) {
+      levels_[index] = std::clamp(sample[first_channel_ + index] * gain_, limits::kAmplitude.least,
+                                  limits::kAmplitude.most);
     }
     return;
   }
-  for (Channel& channel : channels_) channel.level *= level_decay_;
+  for (double& level : levels_) level *= level_decay_;
   const std::uint32_t width = modulator_.from.size() / modulator_.channels;
   for (const std::uint32_t source : spikes_->fired(tick - modulator_.delay)) {
     const std::uint32_t index = source / width - first_channel_;
-    if (index < channels_.size()) channels_[index].level += rise_;
+    if (index < levels_.size()) levels_[index] += rise_;
   }
 }
 
 void Modulation::open(Tick tick, const Intake& intake) {
   raise_levels(tick, intake);
-  for (Channel& channel : channels_) {
-    const double integral = channel.level * of_level_ - of_baseline_;
-    const bool turns = integral != 0 && std::exchange(channel.falling, integral < 0) != (integral < 0);
-    channel.turns[place_of(tick)] = channel.turns[place_of(tick - 1)] + (turns ? 1 : 0);
-    channel.variations[place_of(tick + 1)] = channel.variations[place_of(tick)] + std::abs(integral);
-    channel.integrals[place_of(tick + 1)] = 0;
+  for (std::size_t channel = 0; channel < levels_.size(); ++channel) {
+    const auto at = [ring = channel * places_, last = places_ - 1](Tick when) {
+      return ring + (when & last);
+    };
+    const double integral = levels_[channel] * of_level_ - of_baseline_;
+    const bool turns = integral != 0 && falling_[channel] != (integral < 0);
+    if (turns) falling_[channel].flip();
+    turns_[at(tick)] = turns_[at(tick - 1)] + (turns ? 1 : 0);
+    for (Tick age = 1; turns && age < places_ - 1 && next_turns_[at(tick - age)] == kNoTurnYet; ++age)
+      next_turns_[at(tick - age)] = tick;
+    next_turns_[at(tick + 1)] = kNoTurnYet;
+    variations_[at(tick + 1)] = variations_[at(tick)] + std::abs(integral);
+    integrals_[at(tick + 1)] = 0;
+    const std::span<const double> decay = decay_.shares();
     for (Tick age = 0; integral != 0 && age < places_ - 1; ++age)
-      channel.integrals[place_of(tick - age)] += decay_(age) * integral;
+      integrals_[at(tick - age)] += decay[age] * integral;
   }
 }
 
 void Modulation::follow(std::uint32_t slot, Tick from, Tick to, double& weight, double& eligibility) const {
-  const Channel& channel = channels_[channel_of_(slot - kept_.first_slot)];
-  const auto has_not_turned = [&](Tick tick) {
-    return channel.turns[place_of(tick)] == channel.turns[place_of(from)];
-  };
+  const auto at = [&, ring = ring_of(slot)](Tick tick) { return ring + place_of(tick); };
   while (from < to && eligibility != 0) {
     // A weight that may meet a bound must be clipped wherever it turns round.
-    const double reach =
-        std::abs(eligibility) * (channel.variations[place_of(to)] - channel.variations[place_of(from)]);
-    const bool is_clear = reach <= std::min(weight - least_, full_ - weight) || has_not_turned(to - 1);
-    const Tick until =
-        is_clear ? to : *std::ranges::partition_point(std::views::iota(from, to), has_not_turned);
+    const double reach = std::abs(eligibility) * (variations_[at(to)] - variations_[at(from)]);
+    const bool is_clear = reach <= std::min(weight - least_, full_ - weight);
+    const Tick until = is_clear ? to : std::min(next_turns_[at(from)], to);
     const double left = decay_(until - from);
-    weight += eligibility * (channel.integrals[place_of(from)] - left * channel.integrals[place_of(until)]);
+    weight += eligibility * (integrals_[at(from)] - left * integrals_[at(until)]);
     weight = std::clamp(weight, least_, full_);
     eligibility *= left;
     from = until;
@@ -95,25 +104,47 @@ void Modulation::follow(std::uint32_t slot, Tick from, Tick to, double& weight, 
 void Modulation::tabulate(Tick now, std::vector<DopamineSince>& table) const {
   // Far past any bound, and its products stay numbers.
   const auto narrowed = [](double value) { return static_cast<float>(std::clamp(value, -1e20, 1e20)); };
-  table.resize(channels_.size() * ages_);
-  for (DopamineSince* next = table.data(); const Channel& channel : channels_) {
+  table.resize(levels_.size() * ages_);
+  DopamineSince* next = table.data();
+  for (std::size_t ring = 0; ring < integrals_.size(); ring += places_) {
     for (Tick tick = now; tick > now - ages_; --tick) {
-      *next++ = {narrowed(channel.integrals[place_of(tick)]),
-                 narrowed(channel.variations[place_of(now)] - channel.variations[place_of(tick)]),
-                 static_cast<std::uint32_t>(channel.turns[place_of(tick - 1)]),
-                 static_cast<std::uint32_t>(channel.turns[place_of(tick)])};
+      const std::size_t at = ring + place_of(tick);
+      *next++ = {narrowed(integrals_[at]), narrowed(variations_[ring + place_of(now)] - variations_[at]),
+                 static_cast<std::uint32_t>(turns_[ring + place_of(tick - 1)]),
+                 static_cast<std::uint32_t>(turns_[at])};
     }
   }
 }
 
-void Modulation::load(std::vector<Channel> saved) {
-  MYELIN_WELL_FORMED(saved.size() == channels_.size());
-  const std::size_t places = places_;
-  for (const Channel& channel : saved) {
-    MYELIN_WELL_FORMED(channel.integrals.size() == places && channel.variations.size() == places &&
-                       channel.turns.size() == places);
+std::vector<Modulation::Channel> Modulation::save() const {
+  std::vector<Channel> saved;
+  for (std::size_t index = 0; index < levels_.size(); ++index) {
+    const auto ring = [&](const auto& all) {
+      return std::vector(&all[index * places_], &all[index * places_] + places_);
+    };
+    saved.push_back({levels_[index], ring(integrals_), ring(variations_), ring(turns_), falling_[index]});
   }
-  channels_ = std::move(saved);
+  return saved;
+}
+
+void Modulation::load(const std::vector<Channel>& saved, Tick tick) {
+  MYELIN_WELL_FORMED(saved.size() == levels_.size());
+  for (std::size_t index = 0; index < saved.size(); ++index) {
+    const std::size_t ring = index * places_;
+    const auto take = [&](const auto& its, auto& all) {
+      MYELIN_WELL_FORMED(std::ssize(its) == places_);
+      std::ranges::copy(its, &all[ring]);
+    };
+    levels_[index] = saved[index].level;
+    falling_[index] = saved[index].falling;
+    take(saved[index].integrals, integrals_);
+    take(saved[index].variations, variations_);
+    take(saved[index].turns, turns_);
+    for (Tick past = tick, turn = kNoTurnYet; past > tick - places_; --past) {
+      next_turns_[ring + place_of(past)] = turn;
+      if (past < tick && turns_[ring + place_of(past)] != turns_[ring + place_of(past - 1)]) turn = past;
+    }
+  }
 }
 
 }  // namespace myelin::engine

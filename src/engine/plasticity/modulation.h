@@ -20,17 +20,41 @@ class Modulation {
     MYELIN_FIELDS(level, integrals, variations, turns, falling)
   };
 
+  // The same for all channels that are kept, one ring after another.
+  struct Past {
+    const double* integrals;
+    const double* variations;
+    const Tick* next_turns;  // the first later tick in which the sign changes, if there is one yet
+    Tick last_place;         // of a ring, which has a power of two
+    std::span<const double> decay;
+    double least;
+    double full;
+  };
+
   // Remembers `depth` ticks.
   Modulation(const RuleContext& context, Tick depth);
 
   void open(Tick tick, const Intake& intake);
-  const std::vector<Channel>& save() const { return channels_; }
-  void load(std::vector<Channel> saved);
+  std::vector<Channel> save() const;
+  void load(const std::vector<Channel>& saved, Tick tick);
 
   // From the start of one tick to that of another, which is at most one after the open tick.
   void follow(std::uint32_t slot, Tick from, Tick to, double& weight, double& eligibility) const;
 
-  // For a kernel: the table of the channels that are kept, whose age 0 is the tick after the open one.
+  Past past() const {
+    return {integrals_.data(),
+            variations_.data(),
+            next_turns_.data(),
+            places_ - 1,
+            decay_.shares(),
+            least_,
+            full_};
+  }
+  bool has_one_channel() const { return levels_.size() == 1; }
+  // Where that of the slot's channel begins.
+  std::size_t ring_of(std::uint32_t slot) const { return channel_of_(slot - kept_.first_slot) * places_; }
+
+  // For numerics 1: the table of the channels that are kept, whose age 0 is the tick after the open one.
   void tabulate(Tick now, std::vector<DopamineSince>& table) const;
   std::uint32_t ages() const { return ages_; }
   Channels channels() const { return kept_; }
@@ -59,7 +83,13 @@ class Modulation {
   std::uint32_t first_channel_ = 0;  // that is kept
   Channels kept_;
   Divider channel_of_{1};
-  std::vector<Channel> channels_;
+  // As in Channel and Past.
+  std::vector<double> levels_;
+  std::vector<bool> falling_;
+  std::vector<double> integrals_;
+  std::vector<double> variations_;
+  std::vector<std::uint64_t> turns_;
+  std::vector<Tick> next_turns_;
 };
 
 }  // namespace myelin::engine

@@ -22,9 +22,15 @@ Pairing::Pairing(const RuleContext& context, Tick period)
       minus_(context.plasticity.tau_minus, epoch_ + longest_shift_ + 1),
       feed_(clipped(context.projection.to, context.layout.own_neurons()), {context.own}, depth_),
       spikes_(slots_.size(), depth_),
-      traces_(precision_.zeros(slots_.size())),
-      records_(slots_.size()) {
+      traces_(precision_.zeros(slots_.size())) {
+  if (!precision_.is_single() && depth_ <= SpikeLists::kDeepest)
+    lists_.emplace(slots_.size(), depth_, context.first_tick);
   trace_before(context.first_tick - 1 - longest_shift_);
+}
+
+std::span<TargetRecord> Pairing::records() {
+  if (records_.size() == 0) records_ = Buffer<TargetRecord>(slots_.size());
+  return {records_.data(), records_.size()};
 }
 
 void Pairing::trace_before(Tick tick) {
@@ -34,13 +40,15 @@ void Pairing::trace_before(Tick tick) {
 
 void Pairing::set_trace(std::size_t index, double trace) {
   precision_.set(traces_, index, trace);
-  records_[index].trace = static_cast<float>(trace);
+  if (records_.size() > 0) records_[index].trace = static_cast<float>(trace);
+  if (lists_) lists_->set_trace(index, trace);
 }
 
 void Pairing::remember(Tick tick) {
   const std::span<const std::uint32_t> fired = feed_.fired(tick);
   for (const std::uint32_t target : fired) spikes_.prefetch(first_own_ + target);
   for (const std::uint32_t target : fired) spikes_.add(first_own_ + target, tick);
+  if (lists_) lists_->add(first_own_, fired, tick);
 }
 
 void Pairing::close(Tick tick) {
@@ -68,6 +76,7 @@ double Pairing::target_trace(const Stretch& stretch, std::uint32_t slot) const {
 void Pairing::load(Bytes saved, Tick tick) {
   MYELIN_WELL_FORMED(precision_.are_sound(saved, slots_.size(), 1e30));
   traces_ = std::move(saved);
+  if (lists_) lists_->clear(tick);
   for (std::size_t index = 0; index < slots_.size(); ++index) set_trace(index, trace(index));
   trace_before(tick - 1 - longest_shift_);
   spikes_.clear();

@@ -4,6 +4,7 @@
 #include "engine/plasticity/decay.h"
 #include "engine/plasticity/recent_spikes.h"
 #include "engine/plasticity/rule.h"
+#include "engine/plasticity/spike_lists.h"
 
 namespace myelin::engine {
 
@@ -41,7 +42,20 @@ class Pairing {
 
   // For kernels. A record's trace has the spikes before untraced(), and this factor takes it to a stretch's
   // end.
-  std::span<TargetRecord> records() { return {records_.data(), records_.size()}; }
+  // They are kept from the first call on, which must come before any tick.
+  std::span<TargetRecord> records();
+  // By slot, with the same traces in double precision. None if the exact kernels do not suit.
+  const SpikeLists* lists() const { return lists_ ? &*lists_ : nullptr; }
+  void prefetch_lists(NeuronRange slots) const {
+    if (lists_) engine::prefetch(lists_->layer(0) + (slots.first - slots_.first), slots.size());
+  }
+  void prefetch_list(std::uint32_t slot) const {
+    for (std::size_t layer = 0; lists_ && layer < std::min<std::size_t>(lists_->layers(), 2); ++layer)
+      __builtin_prefetch(lists_->layer(layer) + (slot - slots_.first));
+  }
+  std::uint32_t first_slot() const { return slots_.first; }
+  const Decay& plus() const { return plus_; }
+  const Decay& minus() const { return minus_; }
   Tick untraced() const { return untraced_; }
   double trace_factor(const Stretch& stretch) const {
     return minus_(stretch.to - 2 * lead(stretch.delay) - origin_);
@@ -70,7 +84,8 @@ class Pairing {
   // Targets' traces of the spikes before `untraced_`, which every row has seen. They are scaled to what they
   // would have been at `origin_`, so that nothing decays from tick to tick.
   Bytes traces_;
-  Buffer<TargetRecord> records_;  // with a copy of each
+  Buffer<TargetRecord> records_;     // with a copy of each
+  std::optional<SpikeLists> lists_;  // likewise
   Tick untraced_ = 0;
   Tick origin_ = 0;
 };

@@ -2,14 +2,19 @@
 
 #include "base/codec.h"
 #include "engine/changed_weights.h"
+#include "engine/plasticity/working_copy.h"
 
 namespace myelin::engine {
 namespace {
 
 constexpr Cost kSubrowCost = 12;
 constexpr double kSynapseCost = 3;
-constexpr double kPlainSynapseCost = 100;
-constexpr std::uint32_t kFetchedAhead = 8;
+constexpr double kExactSynapseCost = 10;
+constexpr double kAmendedSynapseCost = 100;
+constexpr std::uint32_t kFetchedAhead = 3;  // subrows
+constexpr std::uint32_t kRowsInBulk = 64;
+constexpr std::size_t kLeftoversAtOnce =
+    32;  // so that their misses overlap, while their rows are still in cache
 
 std::unique_ptr<PlasticityRule> rule_for(const RuleContext& context) {
   // In the order of Plasticity::Rule.
@@ -25,10 +30,6 @@ Plasticity in_steps(Plasticity plasticity, std::uint32_t steps) {
   return plasticity;
 }
 
-std::uint32_t dithered(double weight, std::uint32_t dither) {
-  return static_cast<std::uint32_t>(weight + 1.0 * (dither >> (32 - kDitherBits)) / (1U << kDitherBits));
-}
-
 }  // namespace
 
 struct PlasticProjection::Scratch {
@@ -37,25 +38,18 @@ struct PlasticProjection::Scratch {
     return scratch;
   }
 
-  void send(std::uint32_t slot, std::uint32_t weight, const StripSums* sums) {
-    if (sums != nullptr && slot - sums->wanted.first < sums->wanted.size())
-      events.push_back({slot - sums->first_slot, weight});
-  }
-
-  std::vector<std::uint32_t> slots;
-  std::vector<double> weights;
-  std::vector<double> eligibilities;
+  WorkingCopy copy;
+  Appended<std::uint32_t> leftovers;
+  std::vector<std::uint32_t> zeros;
   std::vector<double> discarded;
   std::vector<Synapse> synapses;
-  std::vector<Event> events;
-  std::vector<Leftover> leftovers;
 };
 
 PlasticProjection::PlasticProjection(const TargetPart& part, std::uint32_t index,
                                      std::span<const Bundle> bundles, Parallel& parallel)
     : index_(index),
       spec_(in_steps(part.model.projections[index].plasticity.value(), part.layout.module().steps)),
-      synapses_(part.model.projections[index], bundles, part.layout, part.numerics, parallel),
+      synapses_(part.model.projections[index], bundles, part.layout, part.numerics, part.threads, parallel),
       rule_(rule_for(context(part))),
       visits_(context(part), *rule_) {
   const Group own = clipped(part.model.projections[index].to, part.layout.own_neurons());
@@ -120,11 +114,6 @@ bool PlasticProjection::uses_kernel() const {
   return amendment_.frozen || rule_->has_kernel();
 }
 
-std::uint32_t PlasticProjection::open(Tick tick, const Intake& intake) {
-  rule_->open(tick, intake);
-  return visits_.open(tick);
-}
-
 VisitPlan& PlasticProjection::plan(Tick tick) {
   VisitPlan& made = plans_[tick & 1];
   if (made.tick != tick) made.make(tick, visits_, synapses_);
@@ -161,16 +150,25 @@ void PlasticProjection::begin(Pass pass, Tick tick, bool sending) {
 
 double PlasticProjection::subrow_size(std::uint32_t strip) const {
   const Bundle& shape = synapses_.shape;
-  return shape.degree / shape.rows_per_source * shape.slots_of_strip(strip).size() / shape.targets.size();
+  return shape.degree / shape.rows_per_source * synapses_.slots_of_strip(strip).size() / shape.targets.size();
 }
 
 Load PlasticProjection::load_of(std::uint32_t strip) const {
   if (amends_) {
     if (strip > 0 || rows_ == 0) return {};
-    return {rows_, synapses_.starts.size() + static_cast<Cost>(synapses_.size() * kPlainSynapseCost)};
+    return {rows_, synapses_.starts.size() + static_cast<Cost>(synapses_.size() * kAmendedSynapseCost)};
   }
-  const double synapses = subrow_size(strip) * (uses_kernel() ? kSynapseCost : kPlainSynapseCost);
+  const double synapses = subrow_size(strip) * (uses_kernel() ? kSynapseCost : kExactSynapseCost);
   return {rows_, rows_ * (kSubrowCost + static_cast<Cost>(synapses))};
+}
+
+// Records that are read in order come many times faster than those that synapses ask for.
+void PlasticProjection::warm(std::uint32_t strip, std::uint32_t rows) const {
+  const NeuronRange slots = synapses_.slots_of_strip(strip);
+  if (amends_ || 8 * subrow_size(strip) * rows <= slots.size()) return;
+  if (!uses_kernel()) return rule_->prefetch(slots);
+  if (plan_->terms.records != nullptr)
+    prefetch(plan_->terms.records + (slots.first - synapses_.slots.first), slots.size());
 }
 
 Tally PlasticProjection::visit(std::uint32_t strip, NeuronRange rows, const StripSums* sums) {
@@ -181,69 +179,73 @@ Tally PlasticProjection::visit(std::uint32_t strip, NeuronRange rows, const Stri
       tally.checksum += amend_source(source, scratch);
     return tally;
   }
-  // Records that are read in order come many times faster than those that synapses ask for.
-  const NeuronRange slots = synapses_.shape.slots_of_strip(strip);
-  if (plan_->terms.records != nullptr && 8 * subrow_size(strip) * rows.size() > slots.size())
-    prefetch(plan_->terms.records + (slots.first - synapses_.slots.first), slots.size());
-  const auto take = [&](auto way, NeuronRange kind, const StripSums* to) {
-    if (!is_empty(overlap(rows, kind))) tally.add((this->*way)(strip, overlap(rows, kind), to, scratch));
+  std::optional<SentWeights> adder;
+  SentWeights* const sent = sums == nullptr ? nullptr : &adder.emplace(*sums);
+  const auto take = [&](auto way, NeuronRange kind, SentWeights* to) {
+    if (!is_empty(overlap(rows, kind)))
+      tally.checksum += (this->*way)(strip, overlap(rows, kind), to, scratch);
   };
-  const auto usual = uses_kernel() ? &PlasticProjection::visit_in_bulk : &PlasticProjection::visit_plainly;
-  take(&PlasticProjection::visit_plainly, {0, plan_->irregular}, sums);
-  take(usual, {plan_->irregular, plan_->spiking}, sums);
+  const auto usual = uses_kernel() ? &PlasticProjection::visit_in_bulk : &PlasticProjection::visit_exactly;
+  take(&PlasticProjection::visit_exactly, {0, plan_->irregular}, sent);
+  take(usual, {plan_->irregular, plan_->spiking}, sent);
+  if (sent != nullptr && counts_) tally.events = sent->events;
   take(usual, {plan_->spiking, rows.last}, nullptr);
-  if (!counts_) tally.events = 0;
   return tally;
 }
 
-Tally PlasticProjection::visit_in_bulk(std::uint32_t strip, NeuronRange rows, const StripSums* sums,
-                                       Scratch& scratch) {
-  std::vector<Leftover>& leftovers = scratch.leftovers;
-  leftovers.clear();
-  const std::uint32_t* firsts = plan_->places_in(strip) + rows.first;
-  Tally tally = engine::visit_in_bulk(
-      {synapses_, strip, plan_->terms, std::span(plan_->terms.rows).subspan(rows.first, rows.size()), firsts,
-       firsts + plan_->rows.size(), rows.first < plan_->spiking, stores_, sums, leftovers});
-  for (std::size_t next = 0, fetched = 0; next < leftovers.size();) {
-    for (; fetched < std::min(next + kFetchedAhead, leftovers.size()); ++fetched)
-      rule_->prefetch(leftovers[fetched].slot);
-    // Neighbours go together, since a teacher's rule works out one loss for all of a channel.
-    const std::uint32_t visit = leftovers[next].visit;
-    const std::uint32_t index = leftovers[next].index;
-    scratch.slots.clear();
-    while (next < leftovers.size() && leftovers[next].visit == visit &&
-           leftovers[next].index == index + scratch.slots.size())
-      scratch.slots.push_back(leftovers[next++].slot);
-    tally.checksum += update(plan_->rows[rows.first + visit], firsts[visit] + index, sums, scratch);
+std::uint32_t PlasticProjection::visit_in_bulk(std::uint32_t strip, NeuronRange rows, SentWeights* sent,
+                                               Scratch& scratch) {
+  std::uint32_t checksum = 0;
+  for (std::uint32_t first = rows.first, unfinished = first; first < rows.last; first += kRowsInBulk) {
+    const std::uint32_t last = std::min(first + kRowsInBulk, rows.last);
+    rule_->prefetch_rows(std::span(plan_->rows).subspan(first, last - first));
+    checksum +=
+        engine::visit_in_bulk({synapses_, synapses_.slots_of_strip(strip), plan_->terms,
+                               std::span(plan_->terms.rows).subspan(first, last - first),
+                               plan_->places_in(strip) + first, plan_->places_in(strip + 1) + first,
+                               rows.last - first, first < plan_->spiking, stores_, sent, scratch.leftovers});
+    if (scratch.leftovers.size() >= kLeftoversAtOnce || last == rows.last)
+      checksum += visit_leftovers(strip, std::exchange(unfinished, last), sent, scratch);
   }
-  if (sums != nullptr) sum_events(scratch.events, *sums);
-  scratch.events.clear();
-  return tally;
+  return checksum;
 }
 
-Tally PlasticProjection::visit_plainly(std::uint32_t strip, NeuronRange rows, const StripSums* sums,
-                                       Scratch& scratch) {
-  Tally tally;
-  for (std::uint32_t next = rows.first; next < rows.last; ++next) {
-    const Subrow subrow = synapses_.subrow(plan_->rows[next].row, strip);
-    if (subrow.size == 0) continue;
-    synapses_.list_targets(subrow, scratch.slots);
-    for (const std::uint32_t slot : scratch.slots) rule_->prefetch(slot);
-    tally.checksum += update(plan_->rows[next], subrow.first, sums, scratch);
-    if (sums != nullptr) sum_events(scratch.events, *sums);
-    tally.events += scratch.events.size();
-    scratch.events.clear();
+std::uint32_t PlasticProjection::visit_leftovers(std::uint32_t strip, std::uint32_t first_row,
+                                                 SentWeights* sent, Scratch& scratch) {
+  const std::uint32_t first_slot = synapses_.slots_of_strip(strip).first;
+  std::span<const std::uint32_t> places = scratch.leftovers.take();
+  // Many overlap their misses by themselves.
+  for (const std::uint32_t place : places.first(places.size() < 4 * kLeftoversAtOnce ? places.size() : 0))
+    rule_->prefetch_target(first_slot + synapses_.target(place));
+  std::uint32_t checksum = 0;
+  for (std::uint32_t visit = first_row; !places.empty(); ++visit) {
+    const std::uint32_t first = plan_->places_in(strip)[visit];
+    const std::uint32_t size = plan_->places_in(strip + 1)[visit] - first;
+    const std::size_t count =
+        std::ranges::find_if(places, [&](std::uint32_t place) { return place - first >= size; }) -
+        places.begin();
+    if (count == 0) continue;
+    const SynapseValues& values = scratch.copy.read(synapses_, strip, places.first(count));
+    checksum += update(visit, values, sent, scratch);
+    places = places.subspan(count);
   }
-  return tally;
+  return checksum;
 }
 
-SynapseValues PlasticProjection::read(std::uint32_t place, Scratch& scratch) const {
-  scratch.eligibilities.resize(synapses_.eligibilities.data() == nullptr ? 0 : scratch.slots.size());
-  for (std::uint32_t next = place; double& eligibility : scratch.eligibilities)
-    eligibility = synapses_.precision.at(synapses_.eligibilities, next++);
-  scratch.weights.resize(scratch.slots.size());
-  for (std::uint32_t next = place; double& weight : scratch.weights) weight = synapses_.weight(next++);
-  return {scratch.slots, scratch.weights, scratch.eligibilities, place};
+std::uint32_t PlasticProjection::visit_exactly(std::uint32_t strip, NeuronRange rows, SentWeights* sent,
+                                               Scratch& scratch) {
+  const std::uint32_t* firsts = plan_->places_in(strip);
+  const std::uint32_t* ends = plan_->places_in(strip + 1);
+  std::uint32_t checksum = 0;
+  for (std::uint32_t visit = rows.first, fetched = rows.first; visit < rows.last; ++visit) {
+    if ((visit - rows.first) % kRowsInBulk == 0)
+      synapses_.fetch_starts({firsts + fetched, firsts + std::min(fetched + kRowsInBulk, rows.last)});
+    for (; fetched < std::min(visit + kFetchedAhead, rows.last); ++fetched)
+      synapses_.fetch(firsts[fetched], ends[fetched]);
+    const Subrow subrow{plan_->rows[visit].row, strip, firsts[visit], ends[visit] - firsts[visit]};
+    if (subrow.size > 0) checksum += update(visit, scratch.copy.read(synapses_, subrow), sent, scratch);
+  }
+  return checksum;
 }
 
 void PlasticProjection::follow(const Stretch& stretch, const SynapseValues& values, Scratch& scratch,
@@ -251,7 +253,8 @@ void PlasticProjection::follow(const Stretch& stretch, const SynapseValues& valu
   SynapseValues changing = values;
   if (amendment_.frozen) {
     scratch.discarded.assign(values.weights.begin(), values.weights.end());
-    changing.weights = scratch.discarded;
+    scratch.discarded.resize(values.weights.size() + kLanes);
+    changing.weights = std::span(scratch.discarded).first(values.weights.size());
   }
   rule_->change(stretch, changing);
   for (unsigned repeat = 0; repeat < stretch.repeats; ++repeat) {
@@ -260,35 +263,28 @@ void PlasticProjection::follow(const Stretch& stretch, const SynapseValues& valu
   }
 }
 
-std::uint32_t PlasticProjection::update(const DueRow& due, std::uint32_t place, const StripSums* sums,
+std::uint32_t PlasticProjection::update(std::uint32_t visit, const SynapseValues& values, SentWeights* sent,
                                         Scratch& scratch) {
-  const SynapseValues values = read(place, scratch);
-  const std::uint32_t seed = dither_seed(due.row, due.stretch.to);
-  follow(due.stretch, values, scratch, [&] {
-    for (std::size_t index = 0; const std::uint32_t slot : values.slots) {
-      const double sent = spec_.changes_weights() ? values.weights[index++] : 0;  // or release() has it
-      scratch.send(slot, dithered(sent, dither_of(seed, slot)), sums);
-    }
+  const Stretch& stretch = plan_->rows[visit].stretch;
+  const std::uint32_t seed = plan_->terms.rows[visit].seed;
+  follow(stretch, values, scratch, [&] {
+    if (sent == nullptr) return;
+    if (spec_.changes_weights())
+      return void(scratch.copy.write(synapses_, seed, WorkingCopy::Kept::kNothing, sent));
+    scratch.zeros.resize(values.slots.size());
+    sent->add_wanted(values.slots, scratch.zeros.data());  // since release() has it
   });
-  if (!spec_.changes_weights()) rule_->release(due.stretch, values, stores_);
-  return write(values, seed, sums, scratch);
+  if (!spec_.changes_weights()) rule_->release(stretch, values, stores_);
+  return write(seed, sent, scratch);
 }
 
-std::uint32_t PlasticProjection::write(const SynapseValues& values, std::uint32_t seed, const StripSums* sums,
-                                       Scratch& scratch) {
-  std::uint32_t checksum = 0;
-  for (std::uint32_t index = 0; index < values.slots.size(); ++index) {
-    const std::uint32_t dither = dither_of(seed, values.slots[index]);
-    const std::uint32_t weight = dithered(values.weights[index], dither);
-    scratch.send(values.slots[index], weight, sums);
-    if (!stores_) continue;
-    if (spec_.changes_weights()) synapses_.set_weight(values.place + index, weight);
-    checksum += checksum_of(weight, dither);
-    if (values.eligibilities.empty()) continue;
-    synapses_.precision.set(synapses_.eligibilities, values.place + index, values.eligibilities[index]);
-    checksum += checksum_of(synapses_.precision.bits_of(values.eligibilities[index]), ~dither);
-  }
-  return checksum;
+std::uint32_t PlasticProjection::write(std::uint32_t seed, SentWeights* sent, Scratch& scratch) {
+  using enum WorkingCopy::Kept;
+  return scratch.copy.write(synapses_, seed,
+                            !stores_                  ? kNothing
+                            : spec_.changes_weights() ? kAll
+                                                      : kChecksum,
+                            sent);
 }
 
 std::uint32_t PlasticProjection::amend_source(NeuronId source, Scratch& scratch) {
@@ -299,12 +295,12 @@ std::uint32_t PlasticProjection::amend_source(NeuronId source, Scratch& scratch)
   for (std::uint32_t row = first_row; row < first_row + shape.rows_per_source; ++row) {
     if (synapses_.has_none_in(row)) continue;
     const Stretch stretch = visits_.until_present(row, tick_, true)[1];
-    for (std::uint32_t strip = 0; strip < shape.strips; ++strip) {
+    for (std::uint32_t strip = 0; strip < synapses_.strips; ++strip) {
       const Subrow subrow = synapses_.subrow(row, strip);
-      synapses_.list_targets(subrow, scratch.slots);
-      const SynapseValues values = read(subrow.first, scratch);
+      if (subrow.size == 0) continue;
+      const SynapseValues& values = scratch.copy.read(synapses_, subrow);
       follow(stretch, values, scratch, [] {});
-      checksum += write(values, ~dither_seed(row, tick_), nullptr, scratch);
+      checksum += write(~dither_seed(row, tick_), nullptr, scratch);
       for (const std::uint32_t slot : values.slots)
         scratch.synapses.push_back(
             {source, slot - shape.targets.first, 0, static_cast<std::uint16_t>(stretch.delay)});
@@ -333,11 +329,10 @@ void PlasticProjection::append_synapses(NeuronId source, Tick tick, std::vector<
     const std::uint32_t row = source * shape.rows_per_source + later;
     if (synapses_.has_none_in(row)) continue;
     const std::array<Stretch, 2> stretches = visits_.until_present(row, tick, false);
-    for (std::uint32_t strip = 0; strip < shape.strips; ++strip) {
+    for (std::uint32_t strip = 0; strip < synapses_.strips; ++strip) {
       const Subrow subrow = synapses_.subrow(row, strip);
-      synapses_.list_targets(subrow, scratch.slots);
-      for (const std::uint32_t slot : scratch.slots) rule_->prefetch(slot);
-      const SynapseValues values = read(subrow.first, scratch);
+      if (subrow.size == 0) continue;
+      const SynapseValues& values = scratch.copy.read(synapses_, subrow);
       for (const Stretch& stretch : stretches) follow(stretch, values, scratch, [] {});
       for (std::size_t index = 0; const std::uint32_t slot : values.slots) {
         const double weight = values.weights[index++];

@@ -25,6 +25,13 @@ struct Amendment {
   MYELIN_FIELDS(tick, frozen, gain, largest_set)
 };
 
+// Of some visits.
+struct Tally {
+  std::uint64_t events = 0;
+  std::uint32_t checksum = 0;
+  void add(const Tally& more) { *this = {events + more.events, checksum + more.checksum}; }
+};
+
 class PlasticProjection {
  public:
   enum class Pass : std::uint8_t { kLearning, kAmending, kPreview };
@@ -39,8 +46,9 @@ class PlasticProjection {
 
   // Before the tick of `after` is opened. The change must last until that is closed.
   void amend(const ProjectionChange& change, const Amendment& after);
-  // Returns what the tick adds to the digest.
-  std::uint32_t open(Tick tick, const Intake& intake);
+  void open(Tick tick, const Intake& intake) { rule_->open(tick, intake); }
+  // Before any pass but the first, beside which it may run. Returns what it adds to the digest.
+  std::uint32_t take_spikes(Tick tick) { return visits_.open(tick); }
   // Of the open tick or the one before. Making that of the open one while others visit() saves begin() the
   // time.
   VisitPlan& plan(Tick tick);
@@ -49,6 +57,8 @@ class PlasticProjection {
   Load load_of(std::uint32_t strip) const;
   bool sends() const { return sends_; }
   float unit_sent() const { return static_cast<float>(unit_under(amendment_)); }
+  // For a thread that is about to visit so many rows.
+  void warm(std::uint32_t strip, std::uint32_t rows) const;
   // For every part of the rows in every strip, on any threads. `sums` are needed if it sends().
   Tally visit(std::uint32_t strip, NeuronRange rows, const StripSums* sums);
   void close(Tick tick) { rule_->close(tick); }
@@ -78,18 +88,18 @@ class PlasticProjection {
   void keep_first_weights();
   bool uses_kernel() const;
   double subrow_size(std::uint32_t strip) const;  // on average
-  Tally visit_in_bulk(std::uint32_t strip, NeuronRange rows, const StripSums* sums, Scratch& scratch);
-  Tally visit_plainly(std::uint32_t strip, NeuronRange rows, const StripSums* sums, Scratch& scratch);
-  // Of the synapses from `place` on, whose targets `scratch` has.
-  SynapseValues read(std::uint32_t place, Scratch& scratch) const;
-  // Takes them through a stretch, and calls at_spike() after each of its spikes but the last.
+  // Takes synapses through a stretch, and calls at_spike() after each of its spikes but the last.
   void follow(const Stretch& stretch, const SynapseValues& values, Scratch& scratch,
               const auto& at_spike) const;
-  // These return the checksum. With `sums` they append the synapses' events to `scratch`.
-  std::uint32_t write(const SynapseValues& values, std::uint32_t seed, const StripSums* sums,
-                      Scratch& scratch);
+  // These return the checksum. Without `sent` they send nothing.
+  std::uint32_t visit_in_bulk(std::uint32_t strip, NeuronRange rows, SentWeights* sent, Scratch& scratch);
+  std::uint32_t visit_leftovers(std::uint32_t strip, std::uint32_t first_row, SentWeights* sent,
+                                Scratch& scratch);
+  std::uint32_t visit_exactly(std::uint32_t strip, NeuronRange rows, SentWeights* sent, Scratch& scratch);
+  // Of the synapses that `scratch` has read.
+  std::uint32_t update(std::uint32_t visit, const SynapseValues& values, SentWeights* sent, Scratch& scratch);
+  std::uint32_t write(std::uint32_t seed, SentWeights* sent, Scratch& scratch);
   std::uint32_t amend_source(NeuronId source, Scratch& scratch);
-  std::uint32_t update(const DueRow& due, std::uint32_t place, const StripSums* sums, Scratch& scratch);
 
   const std::uint32_t index_;
   const Plasticity spec_;  // in steps

@@ -13,6 +13,7 @@ class Precision {
  public:
   explicit Precision(std::uint32_t numerics) : single_(numerics == 1) {}
 
+  bool is_single() const { return single_; }
   std::size_t width() const { return single_ ? sizeof(float) : sizeof(double); }
   double rounded(double value) const { return single_ ? static_cast<float>(value) : value; }
   // For a checksum.

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "engine/buffer.h"
+#include "engine/prefetch.h"
 
 namespace myelin::engine {
 
@@ -17,6 +18,9 @@ class RecentSpikes {
 
   void clear() { std::fill_n(words_.data(), words_.size(), 0); }
   void prefetch(std::uint32_t neuron) const { __builtin_prefetch(&words_[neuron * words_each_]); }
+  void prefetch_many(std::uint32_t neuron) const {
+    engine::prefetch(&words_[neuron * words_each_], std::min<std::size_t>(words_each_, 16));
+  }
 
   // In order of time.
   void add(std::uint32_t neuron, Tick tick) {
@@ -55,8 +59,9 @@ class RecentInputs {
     layers_.emplace_back(neurons, depth);
   }
 
+  bool has_repeats() const { return layers_.size() > 1; }
   void clear() { std::ranges::for_each(layers_, &RecentSpikes::clear); }
-  void prefetch(std::uint32_t neuron) const { layers_.front().prefetch(neuron); }
+  void prefetch(std::uint32_t neuron) const { layers_.front().prefetch_many(neuron); }
 
   // `fired` is in order, and has a neuron once for each spike.
   void add(std::span<const std::uint32_t> fired, Tick tick) {

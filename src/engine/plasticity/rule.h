@@ -40,7 +40,7 @@ struct DueRow {
   Stretch stretch;
 };
 
-// Some of a row's synapses.
+// Some of a row's synapses. Each span is followed by kLanes values of padding.
 struct SynapseValues {
   std::span<const std::uint32_t> slots;
   std::span<double> weights;
@@ -58,6 +58,7 @@ struct TargetPart {
   // Of its own neurons' spikes, and of those of any group that it hears.
   InputChannels::Origin own;
   std::function<std::vector<InputChannels::Origin>(const Group&)> origins_of;
+  double threads = 1;  // that will work on it, on average
 };
 
 // What a rule is built from.
@@ -91,10 +92,13 @@ class PlasticityRule {
   virtual void change(const Stretch& stretch, const SynapseValues& values) const = 0;
   // From those weights to what all spikes at the stretch's end send, if the rule changes no weight.
   virtual void release(const Stretch& /*stretch*/, const SynapseValues& /*values*/, bool /*stores*/) {}
-  // What change() will read of a target.
-  virtual void prefetch(std::uint32_t /*slot*/) const {}
-  // Whether a kernel does that for most synapses, given what fill_in() adds to the rows' numbers and seeds.
-  // Its bits differ from change()'s, so which synapses it leaves must not depend on the part.
+  // What change() will read of some targets.
+  virtual void prefetch(NeuronRange /*slots*/) const {}
+  // The same for the leftovers of some rows, or of one target.
+  virtual void prefetch_rows(std::span<const DueRow> /*rows*/) const {}
+  virtual void prefetch_target(std::uint32_t /*slot*/) const {}
+  // Whether a bulk kernel does that for most synapses, given what fill_in() adds to the rows' numbers and
+  // seeds. Its bits differ from change()'s, so which synapses it leaves must not depend on the part.
   virtual bool has_kernel() const { return true; }
   virtual void fill_in(std::span<const DueRow> rows, BulkTerms& terms) = 0;
   // Where a stretch must end to have all that has happened before `tick`.

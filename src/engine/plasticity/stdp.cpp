@@ -2,6 +2,7 @@
 #include <cmath>
 
 #include "base/codec.h"
+#include "engine/plasticity/exact_kernels.h"
 #include "engine/plasticity/spike_codes.h"
 
 namespace myelin::engine {
@@ -46,6 +47,7 @@ class Stdp final : public PlasticityRule {
   explicit Stdp(const RuleContext& context)
       : PlasticityRule(settling_of(context)),
         spec_(context.plasticity),
+        synapses_(context.synapses),
         least_(context.synapses.least),
         full_(context.synapses.full),
         pairing_(context, settling.period) {
@@ -67,7 +69,8 @@ class Stdp final : public PlasticityRule {
     pairing_.load(decode<Bytes>(saved), tick);
     if (codes_) codes_->restore(tick);
   }
-  void prefetch(std::uint32_t slot) const override { pairing_.prefetch(slot); }
+  void prefetch(NeuronRange slots) const override { pairing_.prefetch_lists(slots); }
+  void prefetch_target(std::uint32_t slot) const override { pairing_.prefetch_list(slot); }
 
   bool has_kernel() const override { return codes_.has_value(); }
   void fill_in(std::span<const DueRow> rows, BulkTerms& terms) override {
@@ -96,7 +99,10 @@ class Stdp final : public PlasticityRule {
   }
 
   void change(const Stretch& stretch, const SynapseValues& values) const override {
-    for (std::size_t index = 0; double& weight : values.weights) {
+    const ExactKernels* kernels = exact_kernels_for(pairing_, stretch);
+    std::size_t index = kernels == nullptr ? 0 : kernels->stdp(spec_, synapses_, pairing_, stretch, values);
+    for (const std::uint32_t slot : values.slots.subspan(index)) pairing_.prefetch(slot);
+    for (double& weight : values.weights.subspan(index)) {
       const std::uint32_t slot = values.slots[index++];
       const auto potentiate = [&](Tick /*tick*/, double trace) {
         weight += spec_.a_plus * full_ * power((full_ - weight) / full_, spec_.mu_plus) * trace;
@@ -113,6 +119,7 @@ class Stdp final : public PlasticityRule {
 
  private:
   const Plasticity& spec_;
+  const PlasticSynapses& synapses_;
   const double least_;
   const double full_;
   Pairing pairing_;

@@ -9,21 +9,29 @@
 
 #include <numbers>
 
-#include "engine/plasticity/chunk-inl.h"
+#include "engine/plasticity/bulk_kernels.h"
+#include "engine/plasticity/lanes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
-// The step of a synapse that the kernel knows too little of.
-inline constexpr float kUnknown = 0x1p30F;
+// RowTerms, in every lane.
+struct RowLanes {
+  Floats scale;
+  Words limits;
+  Floats depression;
+};
+
+struct SynapseLanes {
+  Words targets;           // counting from the strip's first
+  const Columns& records;  // theirs, if the rule has any
+  Words weights;
+  Floats eligibilities;  // which a rule changes here
+};
 
 struct Steps {
-  alignas(64) float weights[kChunk];
-  alignas(64) float eligibilities[kChunk];  // not steps, but the new values
-
-  HWY_INLINE void set(std::size_t at, Floats step, Mask unknown) {
-    hn::Store(hn::IfThenElse(unknown, splat(kUnknown), step), kFloat, weights + at);
-  }
+  Floats weights;
+  Mask unknown;  // lanes that the kernel knows too little of
 };
 
 // How far weights are from their bounds.
@@ -40,60 +48,44 @@ class Bounds {
   Words full_;
 };
 
-HWY_INLINE const TargetRecord* records_of(const BulkJob& job) {
-  return job.terms.records + (job.slots().first - job.synapses.slots.first);
-}
-
-template <class Weight>
-HWY_NOINLINE void find_steps(ScalingTerms /*terms*/, const BulkJob& /*job*/, const Chunk<Weight>& chunk,
-                             Steps& steps) {
-  for (std::size_t at = 0, size = chunk.size; at < size; at += kWidth) {
-    const Floats scale = TermsOfLanes(chunk.owners + at).floats(chunk.scales);
-    hn::Store(as_floats(widened(chunk.weights + at)) * (scale - splat(1)), kFloat, steps.weights + at);
+struct ScalingKernel {
+  HWY_INLINE Steps operator()(const RowLanes& row, const SynapseLanes& lanes) const {
+    return {as_floats(lanes.weights) * (row.scale - splat(1)), hn::FirstN(kFloat, 0)};
   }
-}
+};
 
-template <bool kSoft, class Weight>
-HWY_NOINLINE void find_coded_steps(CodedTerms terms, const BulkJob& job, const Chunk<Weight>& chunk,
-                                   Steps& steps) {
-  const TargetRecord* records = records_of(job);
-  Bounds bounds(job.synapses);
-  Floats full = bounds.full();
-  Words too_new = splat_word(terms.too_new);
-  const auto newer = [](Words two)
-                         MYELIN_INLINE { return hn::ShiftRight<16 - kCodeShift>(hn::ShiftLeft<16>(two)); };
-  const auto older = [](Words two)
-                         MYELIN_INLINE { return hn::ShiftLeft<kCodeShift>(hn::ShiftRight<16>(two)); };
-  // Either way the order of the pairs does not matter, and one clip at the end does for all.
-  const auto both = [](Floats a, Floats b) MYELIN_INLINE { return kSoft ? a + b - a * b : a + b; };
-  for (std::size_t at = 0, size = chunk.size; at < size; at += kWidth) {
-    const TermsOfLanes row(chunk.owners + at);
-    const Floats scale = row.floats(chunk.scales);
-    const Words limit = row.words(chunk.limits);
+template <bool kSoft>
+struct CodedKernel {
+  CodedTerms terms;
+  Bounds bounds;
+
+  HWY_INLINE Steps operator()(const RowLanes& row, const SynapseLanes& lanes) const {
+    const auto newer = [](Words two) MYELIN_INLINE {
+      return hn::ShiftLeft<kCodeShift>(two) & splat_word(UINT16_MAX << kCodeShift);
+    };
+    const auto older = [](Words two) MYELIN_INLINE {
+      return hn::ShiftRight<16 - kCodeShift>(two) & splat_word(UINT16_MAX << kCodeShift);
+    };
+    // Either way the order of the pairs does not matter, and one clip at the end does for all.
+    const auto both = [](Floats a, Floats b) MYELIN_INLINE { return kSoft ? a + b - a * b : a + b; };
     const auto share = [&](Words spike) MYELIN_INLINE {
-      return hn::IfThenElseZero(below(spike, limit), floats_in(spike) * scale);
+      return hn::IfThenElseZero(below(spike, row.limits), floats_in(spike) * row.scale);
     };
     const auto of_two = [&](Words two) MYELIN_INLINE { return both(share(newer(two)), share(older(two))); };
-    const auto [trace, newest, middle, oldest] = load_records(records, chunk.targets + at);
-    Mask unknown = below(newer(newest), too_new);
+    const auto [trace, newest, middle, oldest] = lanes.records;
+    Mask unknown = below(newer(newest), splat_word(terms.too_new));
     Floats shares = both(of_two(newest), of_two(middle));
-    if (!hn::AllFalse(kFloat, below(newer(oldest), limit))) {
-      unknown = hn::Or(unknown, below(older(oldest), limit));
+    if (HWY_UNLIKELY(!hn::AllFalse(kFloat, below(newer(oldest), row.limits)))) {
+      unknown = hn::Or(unknown, below(older(oldest), row.limits));
       shares = both(shares, of_two(oldest));
     }
-    const Words weights = widened(chunk.weights + at);
-    const Floats gain = kSoft ? shares * bounds.room(weights) : hn::Min(shares * full, bounds.room(weights));
-    const Floats loss = floats_in(trace) * row.floats(chunk.depressions) *
-                        (terms.soft_minus ? bounds.height(weights) + gain : full);
-    steps.set(at, gain - hn::Min(loss, full), unknown);
+    const Floats room = bounds.room(lanes.weights);
+    const Floats gain = kSoft ? shares * room : hn::Min(shares * bounds.full(), room);
+    const Floats loss = floats_in(trace) * row.depression *
+                        (terms.soft_minus ? bounds.height(lanes.weights) + gain : bounds.full());
+    return {gain - hn::Min(loss, bounds.full()), unknown};
   }
-}
-
-template <class Weight>
-HWY_INLINE void find_steps(CodedTerms terms, const BulkJob& job, const Chunk<Weight>& chunk, Steps& steps) {
-  (terms.soft_plus ? find_coded_steps<true, Weight> : find_coded_steps<false, Weight>)(terms, job, chunk,
-                                                                                       steps);
-}
+};
 
 // 2^octaves to the last bit or two, unless it may be rough. Regular trains repeat one error without end.
 HWY_INLINE Floats decayed(Floats octaves, bool rough) {
@@ -110,18 +102,14 @@ HWY_INLINE Floats decayed(Floats octaves, bool rough) {
 // As Pairing has them, from codes that count ticks.
 class TimedPairs {
  public:
-  template <class Weight>
-  HWY_INLINE TimedPairs(const PairTerms& terms, const TargetRecord* records, const Chunk<Weight>& chunk,
-                        std::size_t at)
-      : terms_(terms) {
-    const TermsOfLanes row(chunk.owners + at);
-    const auto [trace, newest, middle, oldest] = load_records(records, chunk.targets + at);
-    split(row.words(chunk.limits), from, to);
+  HWY_INLINE TimedPairs(const PairTerms& terms, const RowLanes& row, const Columns& records) : terms_(terms) {
+    const auto [trace, newest, middle, oldest] = records;
+    split(row.limits, from, to);
     split(newest, codes_[0], codes_[1]);
     split(middle, codes_[2], codes_[3]);
     split(oldest, codes_[4], codes_[5]);
-    scale_ = row.floats(chunk.scales);
-    traced_ = floats_in(trace) * row.floats(chunk.depressions);
+    scale_ = row.scale;
+    traced_ = floats_in(trace) * row.depression;
   }
 
   HWY_INLINE Mask unknown() const {
@@ -181,14 +169,16 @@ HWY_INLINE Floats power(Floats share, float exponent, bool rough) {
   return hn::IfThenElseZero(share > splat(0), decayed(logarithm * splat(exponent), rough));
 }
 
-template <class Weight>
-HWY_NOINLINE void find_steps(StdpTerms terms, const BulkJob& job, const Chunk<Weight>& chunk, Steps& steps) {
-  Bounds bounds(job.synapses);
-  Floats full = bounds.full();
-  Floats per_unit = splat(1) / full;
-  for (std::size_t at = 0, size = chunk.size; at < size; at += kWidth) {
-    const TimedPairs pairs(terms.pairs, records_of(job), chunk, at);
-    const Words weights = widened(chunk.weights + at);
+struct StdpKernel {
+  StdpTerms terms;
+  const BulkJob& job;
+
+  HWY_INLINE Steps operator()(const RowLanes& row, const SynapseLanes& synapses) const {
+    const Bounds bounds(job.synapses);
+    const TimedPairs pairs(terms.pairs, row, synapses.records);
+    const Floats full = bounds.full();
+    const Floats per_unit = splat(1.0F / job.synapses.full);
+    const Words weights = synapses.weights;
     const Floats room = bounds.room(weights);
     Floats step = splat(0);
     pairs.for_each([&](Mask /*lanes*/, Words /*codes*/, Floats amplitude) MYELIN_INLINE {
@@ -200,27 +190,27 @@ HWY_NOINLINE void find_steps(StdpTerms terms, const BulkJob& job, const Chunk<We
                                                  terms.pairs.rough),
                       splat(1)) *
               full;
-    steps.set(at, step, pairs.unknown());
+    return {step, pairs.unknown()};
   }
-}
+};
 
 // As Modulation::follow(), but for weights that must be clipped on their way.
-template <class Weight>
-HWY_NOINLINE void find_steps(DopamineTerms terms, const BulkJob& job, const Chunk<Weight>& chunk,
-                             Steps& steps) {
-  Bounds bounds(job.synapses);
-  for (std::size_t at = 0, size = chunk.size; at < size; at += kWidth) {
-    const TimedPairs pairs(terms.pairs, records_of(job), chunk, at);
-    const Words channels =
-        channels_of(hn::Load(kWord, chunk.targets + at) + splat_word(job.slots().first), terms.channels);
+struct DopamineKernel {
+  DopamineTerms terms;
+  const BulkJob& job;
+
+  HWY_INLINE Steps operator()(const RowLanes& row, SynapseLanes& synapses) const {
+    const Bounds bounds(job.synapses);
+    const TimedPairs pairs(terms.pairs, row, synapses.records);
+    const Words channels = channels_of(synapses.targets + splat_word(job.slots.first), terms.channels);
     // From a code to its place in the table. Dopamine and targets' spikes are a lead apart.
     const Words offset = channels * splat_word(terms.ages) -
                          hn::ShiftRight<1>(pairs.to - splat_word(terms.arrival)) - splat_word(terms.now);
-    const Words weights = widened(chunk.weights + at);
+    const Words weights = synapses.weights;
     const Floats most = bounds.room(weights);
     const Floats least = splat(0) - bounds.height(weights);
     Floats step = splat(0);
-    Floats eligibility = floats_in(hn::Load(kWord, chunk.eligibilities + at));
+    Floats eligibility = synapses.eligibilities;
     Mask unknown = pairs.unknown();
     Words reached = pairs.from;
     Columns since = load_records(terms.table, reached + offset);
@@ -243,24 +233,21 @@ HWY_NOINLINE void find_steps(DopamineTerms terms, const BulkJob& job, const Chun
     go_to(pairs.to);
     if (job.spiking) eligibility -= pairs.depression();
     // Or whether a 0 keeps its sign would depend on the other lanes' pairs.
-    hn::Store(eligibility + splat(0), kFloat, steps.eligibilities + at);
-    steps.set(at, step, unknown);
+    synapses.eligibilities = eligibility + splat(0);
+    return {step, unknown};
   }
-}
+};
 
-template <class Weight>
-HWY_NOINLINE void find_steps(TeacherTerms terms, const BulkJob& job, const Chunk<Weight>& chunk,
-                             Steps& steps) {
-  for (std::size_t at = 0, size = chunk.size; at < size; at += kWidth) {
-    const TermsOfLanes row(chunk.owners + at);
-    const Words channels =
-        channels_of(hn::Load(kWord, chunk.targets + at) + splat_word(job.slots().first), terms.channels);
-    const Words later =
-        hn::GatherIndex(kWord, terms.last_lessons, hn::BitCast(kInt, channels)) - row.words(chunk.limits);
-    steps.set(at, row.floats(chunk.scales),
-              hn::AndNot(below(splat_word(terms.longest), later), below(splat_word(0), later)));
+struct TeacherKernel {
+  TeacherTerms terms;
+  std::uint32_t first_slot;
+
+  HWY_INLINE Steps operator()(const RowLanes& row, const SynapseLanes& lanes) const {
+    const Words channels = channels_of(lanes.targets + splat_word(first_slot), terms.channels);
+    const Words later = hn::GatherIndex(kWord, terms.last_lessons, hn::BitCast(kInt, channels)) - row.limits;
+    return {row.scale, hn::AndNot(below(splat_word(terms.longest), later), below(splat_word(0), later))};
   }
-}
+};
 
 }  // namespace myelin::engine::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -30,6 +30,15 @@ Bundle shape_of(std::span<const Bundle> bundles, NeuronRange own_slots) {
   return shape;
 }
 
+// Wide strips have long subrows, which use memory and vectors well, but their targets' records must stay in
+// cache. Each thread should have a strip of its own, since threads that share one each need sums for all of
+// it.
+std::uint32_t strips_to_join(const Bundle& shape, double threads) {
+  constexpr std::uint32_t kWidest = 65'536;
+  const auto for_each_thread = static_cast<std::uint32_t>(shape.strips / std::max(threads, 1.0));
+  return std::max(std::min(kWidest / shape.strip_width, for_each_thread), 1U);
+}
+
 // Numerics 1 gave these 16 bits, whose errors can add up to more than a thousandth of w_max.
 bool had_narrow_weights(const Projection& projection) {
   constexpr double kManySynapses = 1 << 22;
@@ -59,19 +68,22 @@ double finest_unit(const Weights& weights) {
   return std::max<double>(std::ldexp(1.0, weights.exponent - spare_bits), std::numeric_limits<float>::min());
 }
 
-// Calls visit(subrow, slot, weight) for each synapse onto `slots`, on several threads.
+// Calls visit(subrow, strip, slot, weight) for each synapse onto `slots`, on several threads.
 template <class Visit>
-void list_synapses(std::span<const Bundle> bundles, const Bundle& shape, NeuronRange slots,
+void list_synapses(std::span<const Bundle> bundles, const PlasticSynapses& synapses, NeuronRange slots,
                    Parallel& parallel, const Visit& visit) {
+  const Bundle& shape = synapses.shape;
   for_each_part(shape.sources.size(), shape.degree * shape.sources.size(), parallel, [&](NeuronRange part) {
     SynapseLister lister;
-    const Divider strip_of(shape.strip_width);
+    const Divider strip_of(shape.strip_width * synapses.joined);
+    const std::uint32_t strips = synapses.strips;
     for (NeuronId source = part.first; source < part.last; ++source) {
       for (const Synapse& synapse : lister.of(bundles, source)) {
         const std::uint32_t slot = shape.targets.first + synapse.target;
         if (slot < slots.first || slot >= slots.last) continue;
         const std::size_t row = std::size_t{source} * shape.rows_per_source + synapse.delay - shape.min_delay;
-        visit(row * shape.strips + strip_of(slot) - shape.first_strip, slot, std::abs(synapse.weight));
+        const std::uint32_t strip = strip_of(slot - shape.first_strip * shape.strip_width);
+        visit(row * strips + strip, strip, slot, std::abs(synapse.weight));
       }
     }
   });
@@ -99,12 +111,15 @@ double table_bytes(const Projection& projection, const SlotLayout& layout) {
 }
 
 PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const Bundle> bundles,
-                                 const SlotLayout& layout, std::uint32_t numerics, Parallel& parallel)
+                                 const SlotLayout& layout, std::uint32_t numerics, double threads,
+                                 Parallel& parallel)
     : shape(shape_of(bundles, layout.own_among(bundles.front().targets))),
       own_slots(layout.own_among(shape.targets)),
       slots(hull(shape.slots_of_strip(0), shape.slots_of_strip(shape.strips - 1))),
+      joined(strips_to_join(shape, threads)),
+      strips((shape.strips - 1) / joined + 1),
       precision(numerics),
-      starts(std::size_t{shape.rows()} * shape.strips + 1) {
+      starts(std::size_t{shape.rows()} * strips + 1) {
   const Plasticity& plasticity = projection.plasticity.value();
   const bool has_eligibilities = plasticity.rule == Plasticity::Rule::kDopamine;
   full = numerics == 1 && had_narrow_weights(projection) ? UINT16_MAX : 1U << kSummedWeightBits;
@@ -122,36 +137,39 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
   const bool redrawn = can_be_redrawn(bundles.front());
   const NeuronRange kept = redrawn ? slots : own_slots;
   if (redrawn) {
-    for (std::size_t subrow = 0; subrow + 1 < starts.size(); ++subrow)
-      next[subrow] = bundles.front().subrows.size(subrow / shape.strips, subrow % shape.strips);
+    for (std::size_t row = 0; row < shape.rows(); ++row) {
+      for (std::uint32_t strip = 0; strip < shape.strips; ++strip)
+        next[row * strips + strip / joined] += bundles.front().subrows.size(row, strip);
+    }
   } else {
-    list_synapses(bundles, shape, kept, parallel,
-                  [&](std::size_t subrow, std::uint32_t /*slot*/, float /*weight*/) { ++next[subrow]; });
+    list_synapses(bundles, *this, kept, parallel,
+                  [&](std::size_t subrow, std::uint32_t /*strip*/, std::uint32_t /*slot*/, float /*weight*/) {
+                    ++next[subrow];
+                  });
   }
   std::uint64_t count = 0;
   for (std::uint32_t& entry : std::span(next, starts.size() - 1)) count += std::exchange(entry, count);
   if (count > UINT32_MAX) throw InputError("a plastic projection has at most 2^32 - 1 synapses in one part");
 
-  if (!redrawn) targets = Buffer<std::uint16_t>(count);
+  targets = Buffer<std::uint16_t>(count);
+  if (shape.strip_width > UINT16_MAX + 1) far_targets = Buffer<std::uint8_t>(count);
   if (are_narrow()) narrow_weights = Buffer<std::uint16_t>(count);
   if (!are_narrow()) wide_weights = Buffer<std::uint32_t>(count);
   if (has_eligibilities) eligibilities = Buffer<std::uint8_t>(count * precision.width());
-  list_synapses(bundles, shape, kept, parallel, [&](std::size_t subrow, std::uint32_t slot, float weight) {
-    const std::uint32_t place = next[subrow]++;
-    if (!redrawn) targets[place] = slot - shape.slots_of_strip(subrow % shape.strips).first;
-    set_nearest(place, weight / unit);
-  });
+  list_synapses(bundles, *this, kept, parallel,
+                [&](std::size_t subrow, std::uint32_t strip, std::uint32_t slot, float weight) {
+                  const std::uint32_t place = next[subrow]++;
+                  const std::uint32_t target = slot - slots_of_strip(strip).first;
+                  targets[place] = target;
+                  if (has_far_targets()) far_targets[place] = target >> 16U;
+                  set_nearest(place, weight / unit);
+                });
 }
 
 void PlasticSynapses::list_targets(const Subrow& subrow, std::vector<std::uint32_t>& listed) const {
-  const NeuronRange strip = shape.slots_of_strip(subrow.strip);
-  listed.resize(round_up(subrow.size, kLanes));
-  if (are_redrawn())
-    fill_random(shape.key, {0, subrow.row, shape.strips_before() + subrow.strip, 0}, listed.data(),
-                listed.size());
+  const std::uint32_t first_slot = slots_of_strip(subrow.strip).first;
   listed.resize(subrow.size);
-  for (std::uint32_t place = subrow.first; std::uint32_t& word : listed)
-    word = strip.first + (are_redrawn() ? choose(word, strip.size()) : targets[place++]);
+  for (std::uint32_t place = subrow.first; std::uint32_t& slot : listed) slot = first_slot + target(place++);
 }
 
 }  // namespace myelin::engine

@@ -3,6 +3,7 @@
 
 #include "engine/bundle.h"
 #include "engine/plasticity/precision.h"
+#include "engine/prefetch.h"
 
 namespace myelin::engine {
 
@@ -11,8 +12,8 @@ namespace myelin::engine {
 std::vector<std::span<const Bundle>> group_bundles(const Projection& projection,
                                                    std::span<const Bundle> bundles, std::uint32_t numerics);
 
-// Of the `starts` of all its PlasticSynapses in a whole module. With sparse synapses they are most of its
-// memory.
+// At most, of the `starts` of all its PlasticSynapses in a whole module. With sparse synapses they are most
+// of its memory.
 double table_bytes(const Projection& projection, const SlotLayout& layout);
 
 // Those of one row in one strip.
@@ -28,12 +29,16 @@ struct Subrow {
 struct PlasticSynapses {
   // `bundles` are a group of the projection's static ones, which must reach some own slots.
   PlasticSynapses(const Projection& projection, std::span<const Bundle> bundles, const SlotLayout& layout,
-                  std::uint32_t numerics, Parallel& parallel);
+                  std::uint32_t numerics, double threads, Parallel& parallel);
 
   Bundle shape;  // never queued, and without a table or synapses
   NeuronRange own_slots;
   // Of its strips, the first and the last of which may be partly another part's.
   NeuronRange slots;
+  // Each of its own strips joins several of the shape's. Synapses keep their order, so no result depends on
+  // it.
+  std::uint32_t joined;
+  std::uint32_t strips;
   Precision precision;
   std::uint32_t full;
   std::uint32_t least = 0;
@@ -41,20 +46,28 @@ struct PlasticSynapses {
   Buffer<std::uint32_t> starts;  // of each subrow, and the end
 
   // By place.
-  Buffer<std::uint16_t> targets;         // counting from the strip's first; none if they are redrawn
+  Buffer<std::uint16_t> targets;         // counting from the strip's first
+  Buffer<std::uint8_t> far_targets;      // their third bytes, if strips are so wide
   Buffer<std::uint16_t> narrow_weights;  // only under numerics 1
   Buffer<std::uint32_t> wide_weights;    // instead
   Buffer<std::uint8_t> eligibilities;    // under dopamine
 
   std::uint32_t size() const { return starts[starts.size() - 1]; }
   bool are_narrow() const { return full == UINT16_MAX; }
-  bool are_redrawn() const { return targets.data() == nullptr; }
+  bool has_far_targets() const { return far_targets.data() != nullptr; }
+  NeuronRange slots_of_strip(std::uint32_t strip) const {
+    const std::uint32_t first = (shape.first_strip + strip * joined) * shape.strip_width;
+    return overlap(slots, {first, first + joined * shape.strip_width});
+  }
+  std::uint32_t target(std::uint32_t place) const {
+    return targets[place] | (has_far_targets() ? std::uint32_t{far_targets[place]} << 16U : 0);
+  }
   Subrow subrow(std::uint32_t row, std::uint32_t strip) const {
-    const std::uint32_t* start = &starts[std::size_t{row} * shape.strips + strip];
+    const std::uint32_t* start = &starts[std::size_t{row} * strips + strip];
     return {row, strip, start[0], start[1] - start[0]};
   }
   bool has_none_in(std::uint32_t row) const {
-    return starts[std::size_t{row} * shape.strips] == starts[(row + std::size_t{1}) * shape.strips];
+    return starts[std::size_t{row} * strips] == starts[(row + std::size_t{1}) * strips];
   }
   std::uint32_t weight(std::uint32_t place) const {
     return are_narrow() ? narrow_weights[place] : wide_weights[place];
@@ -64,6 +77,24 @@ struct PlasticSynapses {
   }
   void set_nearest(std::uint32_t place, double weight) {
     set_weight(place, std::clamp<double>(weight + 0.5, least, full));
+  }
+  // A prefetch that misses the TLB holds up all behind it, so the first lines of many subrows come together.
+  [[gnu::always_inline]] void fetch_starts(std::span<const std::uint32_t> places) const {
+    for (const std::size_t place : places) {
+      __builtin_prefetch(targets.data() + place);
+      are_narrow() ? __builtin_prefetch(narrow_weights.data() + place)
+                   : __builtin_prefetch(wide_weights.data() + place);
+      if (eligibilities.data() != nullptr)
+        __builtin_prefetch(eligibilities.data() + place * precision.width());
+    }
+  }
+  // Asks for the memory of some places, and does not wait for it.
+  [[gnu::always_inline]] void fetch(std::uint32_t first, std::uint32_t end) const {
+    const auto ask = [](const void* line) __attribute__((always_inline)) { __builtin_prefetch(line); };
+    for_each_line(targets.data() + first, end - first, ask);
+    if (!are_narrow()) for_each_line(wide_weights.data() + first, end - first, ask);
+    if (eligibilities.data() != nullptr)
+      for_each_line(&eligibilities[first * precision.width()], (end - first) * precision.width(), ask);
   }
   // Overwrites `listed` with the slots of the subrow's targets.
   void list_targets(const Subrow& subrow, std::vector<std::uint32_t>& listed) const;

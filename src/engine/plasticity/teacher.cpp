@@ -4,8 +4,7 @@
 
 #include "base/codec.h"
 #include "engine/numerics.h"
-#include "engine/plasticity/recent_spikes.h"
-#include "engine/plasticity/rule.h"
+#include "engine/plasticity/exact_kernels.h"
 
 namespace myelin::engine {
 namespace {
@@ -36,7 +35,8 @@ class Teacher final : public PlasticityRule {
         teacher_feed_(teacher_.from, context.origins_of(teacher_.from), settling.period + teacher_.delay + 2),
         inputs_(context.projection.from.size(), input_depth_),
         lessons_(teacher_.from.size(), settling.period + 2),
-        last_lessons_(teacher_.channels) {}
+        last_lessons_(teacher_.channels),
+        lists_(teacher_.from.size(), settling.period + 2, context.first_tick) {}
 
   void open(Tick tick, const Intake& /*intake*/) override {
     remember_inputs(tick - synapses_.shape.min_delay);
@@ -51,13 +51,14 @@ class Teacher final : public PlasticityRule {
     MYELIN_WELL_FORMED(last_lessons_.size() == teacher_.channels);
     inputs_.clear();
     lessons_.clear();
+    lists_.clear(tick);
     for (Tick sent = tick - input_depth_; sent < tick - synapses_.shape.min_delay; ++sent)
       remember_inputs(sent);
     for (Tick past = tick - settling.period - 2; past < tick; ++past) remember_lessons(past);
   }
 
-  void prefetch(std::uint32_t slot) const override {
-    lessons_.prefetch(channel_of_(slot - synapses_.shape.targets.first) * teachers_in_channel_);
+  void prefetch_rows(std::span<const DueRow> rows) const override {
+    for (const DueRow& due : rows) inputs_.prefetch(due.stretch.source);
   }
   void fill_in(std::span<const DueRow> rows, BulkTerms& terms) override {
     const NeuronRange slots = synapses_.shape.targets;
@@ -73,34 +74,83 @@ class Teacher final : public PlasticityRule {
 
   void change(const Stretch& stretch, const SynapseValues& values) const override {
     const double full = synapses_.full;
-    std::uint32_t channel = UINT32_MAX;
-    double loss = 0;
+    thread_local Tallies memory;
+    Tallies& tallies = memory;
+    list_channels(values.slots, tallies);
+    sum_lessons(stretch, tallies);
     for (std::size_t index = 0; double& weight : values.weights) {
-      const std::uint32_t its = channel_of_(values.slots[index++] - synapses_.shape.targets.first);
-      if (std::exchange(channel, its) != its) loss = spec_.a_minus * full * taught(stretch, channel);
+      const double loss = spec_.a_minus * full * tallies.sums[tallies.of_synapses[index++]];
       weight = std::max<double>(weight - loss, synapses_.least);
       if (stretch.ends_in_spike) weight = std::min(weight + spec_.a_plus * full, full);
     }
   }
 
  private:
+  // Of the channels that some synapses have.
+  struct Tallies {
+    std::vector<std::uint32_t> of_synapses;  // which of them
+    std::vector<std::uint32_t> teachers;     // one of each, and then padding
+    std::vector<double> sums;
+    std::size_t size = 0;
+    std::vector<Tick> inputs;
+  };
+
   void remember_inputs(Tick sent) { inputs_.add(input_feed_.fired(sent), sent); }
   void remember_lessons(Tick tick) {
     const std::span<const std::uint32_t> fired = teacher_feed_.fired(tick - teacher_.delay);
     lessons_.add(fired, tick);
+    lists_.add(0, fired, tick);
     for (const std::uint32_t teacher : fired) last_lessons_[teacher / teachers_in_channel_] = tick;
   }
-  // The kernel, summed over all pairs of an input and a later spike of the channel's teachers.
-  double taught(const Stretch& stretch, std::uint32_t channel) const {
-    double sum = 0;
-    for (std::uint32_t teacher = 0; teacher < teachers_in_channel_; ++teacher) {
-      lessons_.for_each(channel * teachers_in_channel_ + teacher, stretch.from, stretch.to, [&](Tick tick) {
-        const Tick newest = tick - stretch.delay;
-        inputs_.for_each(stretch.source, newest - std::ssize(kernel_), newest,
-                         [&](Tick sent) { sum += kernel_[newest - sent]; });
-      });
+  // One for each synapse, or all from the least to the greatest if those are fewer.
+  void list_channels(std::span<const std::uint32_t> slots, Tallies& tallies) const {
+    if (const std::size_t room = slots.size() + kLanes; tallies.sums.size() < room) {
+      tallies.of_synapses.resize(room);
+      tallies.teachers.resize(room);
+      tallies.sums.resize(room);
     }
-    return sum;
+    const auto channel = [&](std::uint32_t slot) {
+      return channel_of_(slot - synapses_.shape.targets.first);
+    };
+    std::uint32_t lowest = UINT32_MAX;
+    std::uint32_t highest = 0;
+    for (const std::uint32_t slot : slots) {
+      lowest = std::min(lowest, slot);
+      highest = std::max(highest, slot);
+    }
+    const std::uint32_t least = channel(lowest);
+    tallies.size = std::min<std::size_t>(channel(highest) - least + 1, slots.size());
+    const bool are_shared = tallies.size < slots.size();
+    for (std::uint32_t index = 0; index < slots.size(); ++index) {
+      tallies.of_synapses[index] = are_shared ? channel(slots[index]) - least : index;
+      tallies.teachers[index] = (are_shared ? least + index : channel(slots[index])) * teachers_in_channel_;
+      tallies.sums[index] = 0;
+    }
+    std::fill_n(&tallies.teachers[tallies.size], kLanes, least * teachers_in_channel_);
+  }
+  // Sums the kernel over all pairs of an input and a later spike of a channel's teachers.
+  void sum_lessons(const Stretch& stretch, Tallies& tallies) const {
+    tallies.inputs.clear();
+    inputs_.for_each(stretch.source, stretch.from + 1 - stretch.delay - std::ssize(kernel_),
+                     stretch.to - 1 - stretch.delay,
+                     [&](Tick sent) { tallies.inputs.push_back(sent + stretch.delay); });
+    // Repeats are summed after all first spikes, which the lists cannot tell from them.
+    const ExactKernels* kernels = lessons_.has_repeats() ? nullptr : exact_kernels();
+    const std::span teachers(tallies.teachers.data(), tallies.size);
+    for (std::uint32_t turn = 0; turn < teachers_in_channel_; ++turn) {
+      std::size_t index = kernels == nullptr ? 0
+                                             : kernels->teacher({lists_, tallies.inputs, kernel_}, stretch,
+                                                                teachers, tallies.sums.data());
+      for (; index < teachers.size(); ++index) {
+        lessons_.for_each(teachers[index], stretch.from, stretch.to, [&](Tick tick) {
+          for (const Tick input : tallies.inputs) {
+            if (input < tick && tick - input < std::ssize(kernel_))
+              tallies.sums[index] += kernel_[tick - input];
+          }
+        });
+      }
+      for (std::uint32_t& teacher : teachers) ++teacher;
+    }
   }
 
   const Plasticity& spec_;
@@ -115,6 +165,7 @@ class Teacher final : public PlasticityRule {
   RecentInputs inputs_;                      // as they were fired
   RecentInputs lessons_;                     // the teachers' spikes, as they are taken in
   std::vector<std::uint32_t> last_lessons_;  // as in TeacherTerms
+  SpikeLists lists_;                         // the lessons again, for the kernel
 };
 
 }  // namespace

@@ -1,19 +1,12 @@
 // NEST's tsodyks_synapse.
 #include "base/codec.h"
 #include "engine/numerics.h"
-#include "engine/plasticity/rule.h"
+#include "engine/plasticity/exact_kernels.h"
 
 namespace myelin::engine {
 namespace {
 
 double left_after(double time, double tau) { return tau == 0 ? 0 : exp(-time / tau); }
-
-// Shares, just after a spike.
-struct Resources {
-  double active = 0;
-  double inactive = 0;
-  double use = 0;
-};
 
 struct Kinetics {
   double u;
@@ -113,7 +106,7 @@ Buffer<float> draw_for_synapses(const RuleContext& context, double Plasticity::*
   std::vector<std::uint32_t> slots;
   std::vector<std::uint32_t> preceding(synapses.slots.size());
   for (std::size_t next = 0; next + 1 < synapses.starts.size(); ++next) {
-    const Subrow subrow = synapses.subrow(next / synapses.shape.strips, next % synapses.shape.strips);
+    const Subrow subrow = synapses.subrow(next / synapses.strips, next % synapses.strips);
     synapses.list_targets(subrow, slots);
     for (std::uint32_t place = subrow.first; const std::uint32_t slot : slots) {
       const Key key({root[0] ^ subrow.row, root[1] ^ (slot - synapses.shape.targets.first),
@@ -132,40 +125,39 @@ class DrawnTsodyks final : public PlasticityRule {
   explicit DrawnTsodyks(const RuleContext& context)
       : PlasticityRule({}),
         steps_(context.steps_in_a_ms()),
-        u_(draw_for_synapses(context, &Plasticity::u)),
-        tau_rec_(draw_for_synapses(context, &Plasticity::tau_rec)),
-        tau_facil_(draw_for_synapses(context, &Plasticity::tau_facil)),
-        tau_psc_(context.projection.plasticity.value().tau_psc),
-        resources_(context.synapses.size()) {}
+        drawn_{draw_for_synapses(context, &Plasticity::u), draw_for_synapses(context, &Plasticity::tau_rec),
+               draw_for_synapses(context, &Plasticity::tau_facil),
+               context.projection.plasticity.value().tau_psc, Buffer<Resources>(context.synapses.size())} {}
 
   double fire(std::uint32_t /*source*/, Tick /*tick*/, Tick /*age*/, double& /*trace*/) override { return 0; }
   void change(const Stretch& /*stretch*/, const SynapseValues& /*values*/) const override {}
   void release(const Stretch& stretch, const SynapseValues& values, bool stores) override {
     const double time = static_cast<double>(stretch.to - stretch.last_spike) / steps_;
+    if (const ExactKernels* kernels = exact_kernels(); kernels != nullptr && stretch.repeats == 0)
+      return kernels->tsodyks(drawn_, time, values, stores);
     for (std::uint32_t place = values.place; double& weight : values.weights) {
-      const Kinetics kinetics{u_[place], tau_rec_[place], tau_facil_[place], tau_psc_};
-      Resources resources = resources_[place];
+      const Kinetics kinetics{drawn_.u[place], drawn_.tau_rec[place], drawn_.tau_facil[place],
+                              drawn_.tau_psc};
+      Resources resources = drawn_.resources[place];
       double released = kinetics.release(resources, time);
       for (unsigned repeat = 0; repeat < stretch.repeats; ++repeat)
         released += kinetics.release(resources, 0);
       weight *= released;
-      if (stores) resources_[place] = resources;
+      if (stores) drawn_.resources[place] = resources;
       ++place;
     }
   }
   bool has_kernel() const override { return false; }
   void fill_in(std::span<const DueRow> /*rows*/, BulkTerms& /*terms*/) override {}
 
-  std::vector<LearntState::Column> columns() override { return {{resources_.data(), sizeof(Resources)}}; }
+  std::vector<LearntState::Column> columns() override {
+    return {{drawn_.resources.data(), sizeof(Resources)}};
+  }
   void load(ByteView saved, Tick /*tick*/) override { MYELIN_WELL_FORMED(saved.empty()); }
 
  private:
   const double steps_;  // in a ms, which its times are in
-  const Buffer<float> u_;
-  const Buffer<float> tau_rec_;
-  const Buffer<float> tau_facil_;
-  const double tau_psc_;
-  Buffer<Resources> resources_;
+  DrawnKinetics drawn_;
 };
 
 }  // namespace

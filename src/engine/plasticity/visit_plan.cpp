@@ -17,7 +17,7 @@ void VisitPlan::make(Tick of, const Visits& visits, const PlasticSynapses& synap
 
   // All strips at once, since a row's entries would leave the cache from one strip to the next.
   constexpr std::size_t kAtOnce = 128;
-  const std::size_t strips = synapses.shape.strips;
+  const std::size_t strips = synapses.strips;
   places.resize((strips + 1) * rows.size());
   for (std::size_t first = 0; first < rows.size(); first += kAtOnce) {
     const std::span<const RowTerms> some =

@@ -6,36 +6,38 @@
 namespace myelin {
 namespace {
 
+using Real = long double;
+
 // Weights are sizes here.
 class PlainSynapse {
  public:
-  PlainSynapse(const Plasticity& rule, double weight, double step)
+  PlainSynapse(const Plasticity& rule, Real weight, Real step)
       : rule_(rule), step_(step), least_(std::abs(rule.w_min)), most_(std::abs(rule.w_max)), weight_(weight) {
     if (rule.changes_weights()) add(0);
   }
 
-  double weight() const { return weight_; }
-  void set_level(double level) { level_ = level; }
-  double post_trace() const { return post_trace_; }
+  Real weight() const { return weight_; }
+  void set_level(Real level) { level_ = level; }
+  Real post_trace() const { return post_trace_; }
   void edit(const SynapseEdit& edit) {
-    weight_ = std::abs(edit.weight.value_or(weight_)) * edit.scale.value_or(1);
+    weight_ = std::abs(edit.weight ? *edit.weight : weight_) * edit.scale.value_or(1);
     learns_ = edit.learning.value_or(learns_);
     if (rule_.changes_weights()) add(0);
   }
   // For an input that passed the synapse so long ago.
-  void trace_late(Tick age) { pre_trace_ += std::pow(left_by_a_step(rule_.tau_plus), age); }
+  void trace_late(Tick age) { pre_trace_ += std::pow(left_of_pre_, age); }
 
   void modulate(Tick tick) {
     if (rule_.rule == Plasticity::Rule::kDopamine) return void(level_ += 1 / rule_.tau_n);
     for (const Tick input : inputs_) {
-      const double z = ((tick - input) * step_ - rule_.onset) / (rule_.peak - rule_.onset);
+      const Real z = ((tick - input) * step_ - rule_.onset) / (rule_.peak - rule_.onset);
       if (z > 0) add(-rule_.a_minus * most_ * z * std::exp(1 - z));
     }
   }
   void post() { pair_with(pre_trace_); }
-  void pair_late(Tick interval) { pair_with(std::pow(left_by_a_step(rule_.tau_plus), interval)); }
+  void pair_late(Tick interval) { pair_with(std::pow(left_of_pre_, interval)); }
   // Returns what it sends.
-  double pre(Tick tick, double post_trace) {
+  Real pre(Tick tick, Real post_trace) {
     switch (rule_.rule) {
       case Plasticity::Rule::kStdp:
         add(-rule_.a_minus * most_ * std::pow((weight_ - least_) / most_, rule_.mu_minus) * post_trace +
@@ -50,7 +52,7 @@ class PlainSynapse {
         break;
       case Plasticity::Rule::kTsodyks:
         use_ += rule_.u * (1 - use_);
-        const double released = use_ * (1 - active_ - inactive_);
+        const Real released = use_ * (1 - active_ - inactive_);
         (rule_.tau_psc == 0 ? inactive_ : active_) += released;
         return weight_ * released;
     }
@@ -58,51 +60,58 @@ class PlainSynapse {
   }
   // To the next tick. A tick's own spikes enter the traces only now, so a coincident pair does nothing.
   void age(std::size_t inputs, bool had_post) {
-    pre_trace_ = (pre_trace_ + inputs) * left_by_a_step(rule_.tau_plus);
-    post_trace_ = (post_trace_ + (had_post ? 1 : 0)) * left_by_a_step(rule_.tau_minus);
+    pre_trace_ = (pre_trace_ + inputs) * left_of_pre_;
+    post_trace_ = (post_trace_ + (had_post ? 1 : 0)) * left_of_post_;
     if (rule_.rule == Plasticity::Rule::kDopamine) follow_dopamine();
     if (rule_.rule == Plasticity::Rule::kTsodyks) recover();
   }
 
  private:
-  double left_by_a_step(double tau) const { return tau == 0 ? 0 : std::exp(-step_ / tau); }
-  void add(double change) { weight_ = std::clamp(weight_ + (learns_ ? change : 0), least_, most_); }
-  void pair_with(double pre_trace) {
+  Real left_by_a_step(Real tau) const { return tau == 0 ? 0 : std::exp(-step_ / tau); }
+  void add(Real change) { weight_ = std::clamp(weight_ + (learns_ ? change : 0), least_, most_); }
+  void pair_with(Real pre_trace) {
     if (rule_.rule == Plasticity::Rule::kDopamine) eligibility_ += rule_.a_plus * pre_trace;
     if (rule_.rule == Plasticity::Rule::kStdp)
       add(rule_.a_plus * most_ * std::pow((most_ - weight_) / most_, rule_.mu_plus) * pre_trace);
   }
   void follow_dopamine() {
-    const double fading = rule_.modulating_spikes() != nullptr ? 1 / rule_.tau_n : 0;
-    const double rate = 1 / rule_.tau_c + fading;
-    add(eligibility_ * (rule_.b * rule_.tau_c * std::expm1(-step_ / rule_.tau_c) -
-                        level_ * std::expm1(-rate * step_) / rate));
-    eligibility_ *= left_by_a_step(rule_.tau_c);
-    level_ *= std::exp(-fading * step_);
+    add(eligibility_ * (level_ * of_level_ - of_baseline_));
+    eligibility_ *= left_of_eligibility_;
+    level_ *= left_of_level_;
   }
   void recover() {
-    const double of_active = left_by_a_step(rule_.tau_psc);
-    const double of_inactive = left_by_a_step(rule_.tau_rec);
-    inactive_ = inactive_ * of_inactive +
-                active_ * (of_inactive - of_active) * rule_.tau_rec / (rule_.tau_rec - rule_.tau_psc);
-    active_ *= of_active;
-    use_ *= left_by_a_step(rule_.tau_facil);
+    inactive_ = inactive_ * left_of_inactive_ + active_ * (left_of_inactive_ - left_of_active_) *
+                                                    rule_.tau_rec / (rule_.tau_rec - rule_.tau_psc);
+    active_ *= left_of_active_;
+    use_ *= left_of_use_;
   }
 
   const Plasticity& rule_;
-  double step_;
+  Real step_;
+  Real left_of_pre_ = left_by_a_step(rule_.tau_plus);
+  Real left_of_post_ = left_by_a_step(rule_.tau_minus);
+  Real left_of_eligibility_ = left_by_a_step(rule_.tau_c);
+  Real left_of_active_ = left_by_a_step(rule_.tau_psc);
+  Real left_of_inactive_ = left_by_a_step(rule_.tau_rec);
+  Real left_of_use_ = left_by_a_step(rule_.tau_facil);
+  Real fading_ = rule_.modulating_spikes() != nullptr ? Real{1} / rule_.tau_n : 0;
+  Real left_of_level_ = std::exp(-fading_ * step_);
+  // A step's integrals, for an eligibility of 1.
+  Real of_level_ =
+      -std::expm1(-(Real{1} / rule_.tau_c + fading_) * step_) / (Real{1} / rule_.tau_c + fading_);
+  Real of_baseline_ = -std::expm1(-step_ / rule_.tau_c) * rule_.b * rule_.tau_c;
   bool learns_ = true;
-  double least_;
-  double most_;
-  double weight_;
-  double pre_trace_ = 0;
-  double post_trace_ = 0;
-  double eligibility_ = 0;
-  double level_ = 0;
+  Real least_;
+  Real most_;
+  Real weight_;
+  Real pre_trace_ = 0;
+  Real post_trace_ = 0;
+  Real eligibility_ = 0;
+  Real level_ = 0;
   std::vector<Tick> inputs_;
-  double active_ = 0;
-  double inactive_ = 0;
-  double use_ = 0;
+  Real active_ = 0;
+  Real inactive_ = 0;
+  Real use_ = 0;
 };
 
 }  // namespace
@@ -114,7 +123,7 @@ SynapseFate fate_of(const Plasticity& rule, double weight, const SynapseEvents& 
   PlainSynapse synapse(rule, std::abs(weight), events.step);
   // An input that is under way at an edit counts after it. By that edit: its tick, and the trace that it
   // found.
-  std::map<Tick, std::vector<std::pair<Tick, double>>> under_way;
+  std::map<Tick, std::vector<std::pair<Tick, Real>>> under_way;
   SynapseFate fate;
   for (Tick tick = first; tick < last; ++tick) {
     for (auto [edit, end] = events.edits.equal_range(tick); edit != end; ++edit) synapse.edit(edit->second);

@@ -177,7 +177,8 @@ TEST(Trial, KnowsWhatLearntWeightsTakeBeforeTheyAreBuilt) {
     const Wiring wiring(model);
     Serial serial;
     const auto learnt = static_cast<double>(Engine::build(model, wiring, 0, {}, serial)->learnt().bytes());
-    EXPECT_NEAR(least_bytes(model, wiring, 0) / learnt, 1, 0.01) << rule;
+    const double targets = 2 * model.projections[0].synapses();
+    EXPECT_NEAR(least_bytes(model, wiring, 0) / (learnt + targets), 1, 0.01) << rule;
   }
 }
 

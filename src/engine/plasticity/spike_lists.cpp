@@ -1,0 +1,50 @@
+#include "engine/plasticity/spike_lists.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace myelin::engine {
+namespace {
+
+constexpr Tick kBaseStep = 1 << 15;
+
+Tick base_for(Tick tick) { return round_down(tick, kBaseStep) - kBaseStep; }
+
+}  // namespace
+
+SpikeLists::SpikeLists(std::size_t neurons, Tick depth, Tick first_tick)
+    : depth_(depth), base_(base_for(first_tick)) {
+  layers_.emplace_back(neurons);
+}
+
+void SpikeLists::clear(Tick tick) {
+  base_ = base_for(tick);
+  for (Buffer<Block>& blocks : layers_) std::fill_n(blocks.data(), blocks.size(), Block{});
+}
+
+// Times under the step become 0.
+void SpikeLists::move_base() {
+  base_ += kBaseStep;
+  for (std::size_t index = 1; index < 2 * layers_.size(); ++index) {
+    for (Block& block : std::span(layers_[index / 2].data(), layers_.front().size())) {
+      std::uint64_t& word = block.words[index % 2];
+      word &= (word >> 15U & 0x0001'0001'0001'0001U) * (kBaseStep - 1);
+    }
+  }
+}
+
+void SpikeLists::add(std::uint32_t first, std::span<const std::uint32_t> fired, Tick tick) {
+  if (time_of(tick) > UINT16_MAX) move_base();
+  const auto forgotten = static_cast<std::uint64_t>(std::max<Tick>(time_of(tick - depth_ - 1), 0));
+  for (const std::uint32_t neuron : fired) __builtin_prefetch(layer(0) + first + neuron, 1);
+  for (const std::uint32_t neuron : fired) {
+    std::uint64_t time = time_of(tick);
+    for (std::size_t index = 1; time > forgotten && index < 2 * kMostLayers; ++index) {
+      if (index / 2 == layers_.size()) layers_.emplace_back(layers_.front().size());
+      std::uint64_t& word = layers_[index / 2][first + neuron].words[index % 2];
+      time = std::exchange(word, word << 16U | time) >> 48U;
+    }
+  }
+}
+
+}  // namespace myelin::engine
