@@ -11,11 +11,11 @@ namespace {
 
 bool can_be_redrawn(const Bundle& bundle) { return bundle.is_redrawn() && !bundle.is_queued(); }
 
-Bundle shape_of(std::span<const Bundle> bundles, NeuronRange own_slots) {
+Bundle shape_of(std::span<const Bundle> bundles, const SlotLayout& layout, NeuronRange own_slots) {
   const Bundle& widest = *std::ranges::max_element(bundles, {}, &Bundle::strip_width);
   const auto [soonest, latest] = std::ranges::minmax_element(bundles, {}, &Bundle::min_delay);
   const std::uint32_t bands = std::max(widest.strip_bands, widest.unbanded_strip_bands);
-  const std::uint32_t width = widest.strip_width / widest.strip_bands * bands;
+  const std::uint32_t width = layout.band_width() * bands;
   Bundle shape{.sources = widest.sources,
                .targets = widest.targets,
                .min_delay = soonest->min_delay,
@@ -104,7 +104,7 @@ double table_bytes(const Projection& projection, const SlotLayout& layout) {
   const std::vector<Bundle> bundles = outline_bundles(projection, layout);
   double bytes = 0;
   for (const std::span<const Bundle> group : group_bundles(projection, bundles, kNumericsVersion)) {
-    const Bundle shape = shape_of(group, group.front().targets);
+    const Bundle shape = shape_of(group, layout, group.front().targets);
     bytes += 1.0 * shape.rows() * shape.strips * sizeof(std::uint32_t);
   }
   return bytes;
@@ -113,7 +113,7 @@ double table_bytes(const Projection& projection, const SlotLayout& layout) {
 PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const Bundle> bundles,
                                  const SlotLayout& layout, std::uint32_t numerics, double threads,
                                  Parallel& parallel)
-    : shape(shape_of(bundles, layout.own_among(bundles.front().targets))),
+    : shape(shape_of(bundles, layout, layout.own_among(bundles.front().targets))),
       own_slots(layout.own_among(shape.targets)),
       slots(hull(shape.slots_of_strip(0), shape.slots_of_strip(shape.strips - 1))),
       joined(strips_to_join(shape, threads)),
