@@ -45,6 +45,13 @@ int rank(const msg::Offer& offer) {
   return offer.kind == Kind::kNothing ? 0 : 1 + static_cast<int>(offer.of_step);
 }
 
+// A take-over needs about three round trips of the sensor's slack, so a slower network gets shorter strides.
+Tick seal_stride(const Sensor& sensor, const Plan& plan) {
+  const Tick slack = sensor.delay - sensor.deadline;
+  const double spare = static_cast<double>(slack) - 3 * 2 * plan.one_way_ms;
+  return std::clamp<Tick>(slack / 3, 1, static_cast<Tick>(std::fmin(std::fmax(spare / 3, 2), 4)));
+}
+
 }  // namespace
 
 SampleSealer::SampleSealer(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log,
@@ -57,7 +64,7 @@ SampleSealer::SampleSealer(RunContext& context, const Ledger& ledger, InputSearc
       spec_(context.run->model.sensors[sensor]),
       mode_(context.run->options.sensor_modes[sensor]),
       // Both cost a little of the sensor's slack. Fewer seals mean fewer messages and syncs.
-      stride_(std::clamp<Tick>((spec_.delay - spec_.deadline) / 3, 1, 4)),
+      stride_(seal_stride(spec_, context.run->plan)),
       grace_(std::min<Tick>((spec_.delay - spec_.deadline) / 5, 3)) {}
 
 bool SampleSealer::paced_now() const { return context_.run->options.paced && context_.running(); }

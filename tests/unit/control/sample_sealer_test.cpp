@@ -258,6 +258,23 @@ TEST_F(SampleSealerTest, AMarkerSaysWhenItsSampleLeftAndArrived) {
   EXPECT_EQ(std::tuple(trace.tick, trace.departure.left_us, trace.arrived_us), std::tuple(4, 15'000, 16'000));
 }
 
+class DistantSealerTest : public SampleSealerTest {
+ protected:
+  DistantSealerTest() : SampleSealerTest(with_slow_network()) {}
+  static myelin::Setup with_slow_network() {
+    myelin::Setup setup = with_mode(SensorMode::kLive);
+    setup.plan.one_way_ms = 1.5;
+    return setup;
+  }
+};
+
+TEST_F(DistantSealerTest, SealsEveryTwoTicks) {
+  wait(1);
+  for (const Tick tick : {0, 1}) offer(tick);
+  commit();
+  EXPECT_EQ(sealed(), 2);
+}
+
 TEST_F(SampleSealerTest, AFarFollowerBearsWitnessSoThatItsWordArrivesByTheDeadline) {
   constexpr Tick kOneWay = 10;
   log.reign = 0;
