@@ -73,6 +73,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--neurons", type=int, default=200_000)
     parser.add_argument("--plastic", action="store_true", help="with STDP, as make_model.py has it")
+    parser.add_argument("--rule", choices=["multiplicative", "additive"], default="multiplicative")
     parser.add_argument("--repeats", type=int, default=3, choices=range(1, 101), metavar="N")
     for name, default in [("threads", [1, 4]), ("nest", [4, 32]), ("brian", [1, 16])]:
         parser.add_argument(f"--{name}", type=int, nargs="*", default=default, metavar="THREADS")
@@ -82,7 +83,7 @@ def main() -> None:
     parser.add_argument("--yardstick", type=Path, help="a program that prints its Hz, then its seconds")
     add_program_option(parser)
     options = parser.parse_args()
-    text = workload("region", options.neurons, plastic=options.plastic)
+    text = workload("region", options.neurons, plastic=options.plastic, rule=options.rule)
     model = ModelFile(text)
     print(machine())
     show_myelin(options, text, model.size)

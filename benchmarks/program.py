@@ -83,10 +83,23 @@ def count(text: str) -> int:
     return int(text)
 
 
-def workload(kind: str, neurons: int = 200_000, brains: int = 1, seed: int = 1, plastic: bool = False) -> str:
+def workload(
+    kind: str,
+    neurons: int = 200_000,
+    brains: int = 1,
+    seed: int = 1,
+    plastic: bool = False,
+    rule: str = "multiplicative",
+) -> str:
     """A model's text. If make_model.py refuses the sizes, this process exits as it did."""
     sizes = [f"--neurons={neurons}", f"--brains={brains}", f"--seed={seed}"]
-    command = [sys.executable, str(HERE / "make_model.py"), kind, *sizes, *(["--plastic"] if plastic else [])]
+    command = [
+        sys.executable,
+        str(HERE / "make_model.py"),
+        kind,
+        *sizes,
+        *(["--plastic", f"--rule={rule}"] if plastic else []),
+    ]
     made = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
     if made.returncode != 0:
         sys.exit(made.returncode)

@@ -1,7 +1,7 @@
 """Times a model like `region` in Brian2's C++ standalone mode.
 
 It takes IF_curr_exp cells that share their parameters, fixed out-degrees and steady Poisson stimuli,
-and multiplicative STDP with time constants of 20 ms.
+and additive or multiplicative STDP with time constants of 20 ms.
 """
 
 import math
@@ -21,8 +21,15 @@ dinh/dt = -inh / tau_syn_I / ms : 1
 """
 # One trace for each neuron is Brian2's fastest STDP, though it leaves the delays out of the pairs.
 TRACE = "drecent/dt = -recent / (20 * ms) : 1"
-DEPRESSION = "w = clip(w - {A_minus} * w * recent_post, 0, {w_max})\n"
-POTENTIATION = "w = clip(w + {A_plus} * ({w_max} - w) * recent_pre, 0, {w_max})"
+# By the exponent.
+DEPRESSION = (
+    "w = clip(w - {A_minus} * {w_max} * recent_post, 0, {w_max})\n",
+    "w = clip(w - {A_minus} * w * recent_post, 0, {w_max})\n",
+)
+POTENTIATION = (
+    "w = clip(w + {A_plus} * {w_max} * recent_pre, 0, {w_max})",
+    "w = clip(w + {A_plus} * ({w_max} - w) * recent_pre, 0, {w_max})",
+)
 POISSON_SOURCES = 1000  # Brian2 draws a binomial count
 
 
@@ -59,9 +66,9 @@ def connect(model: ModelFile, cells: Any, projection: Table) -> Any:
         part(cells, model.group(projection["from"])),
         part(cells, model.group(projection["to"])),
         "w : 1",
-        on_pre=(DEPRESSION.format(**rule) if rule else "")
+        on_pre=(DEPRESSION[rule["mu_minus"]].format(**rule) if rule else "")
         + ("exc_post += w" if mean > 0 else "inh_post += w"),
-        on_post=POTENTIATION.format(**rule) if rule else None,
+        on_post=POTENTIATION[rule["mu_plus"]].format(**rule) if rule else None,
         delay=None if isinstance(delay, dict) else delay * b2.ms,
     )
     synapses.connect(j=f"k for k in sample(N_post, size={projection['connect']['fixed_outdegree']})")
