@@ -38,7 +38,7 @@ class MachineOptions(TypedDict, total=False):
     nodes: int
     cluster: FilePath
     threads: int
-    copies: Literal[1, 2]
+    copies: Literal[1, 2, "auto"]
     even: bool
     split: int | str
     link_delay: float | str

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "protocol/state.h"
+
 namespace myelin {
 namespace {
 
@@ -19,18 +21,24 @@ std::string listed(const std::vector<std::uint32_t>& ids, std::string_view separ
 
 }  // namespace
 
-Checked::Checked(const Model& of, const std::vector<NodeSpec>& on, unsigned computing, Planning planning,
-                 RoundTrip between)
+Checked::Checked(const Model& of, const std::vector<NodeSpec>& on, const MachineOptions& machines,
+                 Planning planning, RoundTrip between)
     : model(of),
       nodes(on),
-      copies(computing),
+      copies(machines.copies),
       round_trip(between),
       wiring(model),
       splitting(std::move(planning.splitting)),
       plan(std::move(planning.plan)),
       feasibility(
           assess(model, wiring, splitting.costs, nodes, plan, copies, round_trip.ms, planning.shared_cores)),
-      shortage(std::move(planning.shortage)) {}
+      shortage(std::move(planning.shortage)) {
+  Setup setup;
+  setup.options.auto_copies = machines.auto_copies;
+  setup.nodes = nodes;
+  setup.plan = plan;
+  computed_once = initial_placement(setup).computed_once();
+}
 
 std::string Checked::part_names(const std::vector<ModuleId>& parts, std::string_view separator) const {
   return listed(parts, separator, [&](ModuleId part) { return model.part_name(part); });

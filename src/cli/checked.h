@@ -13,7 +13,7 @@ struct RoundTrip {
 
 // Whatever it refers to must outlive it.
 struct Checked {
-  Checked(const Model& of, const std::vector<NodeSpec>& on, unsigned computing, Planning planning,
+  Checked(const Model& of, const std::vector<NodeSpec>& on, const MachineOptions& machines, Planning planning,
           RoundTrip between);
 
   bool feasible() const { return feasibility.real_time() && shortage.empty(); }
@@ -33,7 +33,8 @@ struct Checked {
   Splitting splitting;
   Plan plan;
   Feasibility feasibility;
-  std::string shortage;  // of memory
+  std::string shortage;                 // of memory
+  std::vector<ModuleId> computed_once;  // at the start
 };
 
 }  // namespace myelin

@@ -48,7 +48,8 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
                  .link_jitter = options.machines.link_jitter,
                  .link_loss = options.machines.link_loss_percent / 100,
                  .lockstep = options.lockstep,
-                 .stay = options.stay};
+                 .stay = options.stay,
+                 .auto_copies = options.machines.auto_copies};
   const SensorMode live = run.lockstep ? SensorMode::kLockstep : SensorMode::kLive;
   run.sensor_modes.assign(model.sensors.size(), replay ? SensorMode::kReplay : live);
   for (const Sensor& sensor : model.sensors) {

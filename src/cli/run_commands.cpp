@@ -70,7 +70,7 @@ void check(Arguments& arguments) {
   const Costs costs = measure_model(setup.model, cluster);
   if (!machines.cluster.empty()) keep_best_nodes(cluster, setup.model, costs, machines);
   Planning planning = plan_model(setup.model, costs, cluster, machines, true);
-  const Checked checked(setup.model, cluster.nodes, machines.copies, std::move(planning),
+  const Checked checked(setup.model, cluster.nodes, machines, std::move(planning),
                         round_trip_of(machines, cluster));
   arguments.options.json ? print_json(check_json(checked)) : print_check(checked, std::cout);
 }
@@ -99,7 +99,10 @@ void replay(Arguments& arguments) {
   const Progress progress = progress_of_source(source);
   options.paced = false;
   options.model_name = setup.label.model;
-  if (options.machines.copies == 0) options.machines.copies = setup.options.copies;
+  if (options.machines.copies == 0) {
+    options.machines.copies = setup.options.copies;
+    options.machines.auto_copies = setup.options.auto_copies;
+  }
   options.first_tick = setup.options.first_tick;
   options.ticks = options.ticks.value_or(progress.saved - options.first_tick);
   if (options.ticks == 0) throw InputError(arguments.subject.string() + " has no saved ticks to replay");

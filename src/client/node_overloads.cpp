@@ -48,9 +48,12 @@ bool NodeOverloads::explains(const OverrunCause& cause) const {
 }
 
 std::vector<std::string> describe_lacking_copies(const Setup& setup, std::span<const NodeHealth> nodes,
-                                                 const std::vector<ModuleHealth>& modules, Tick end) {
+                                                 const std::vector<ModuleHealth>& modules,
+                                                 const Placement& placement, Tick end) {
   const auto lacks_one = [&](ModuleId module) {
-    return modules[module].computed < end && std::cmp_less(modules[module].computing, setup.options.copies);
+    const auto storing = std::ranges::count(placement.holders[module], true, &Holder::stores_only);
+    return modules[module].computed < end &&
+           std::cmp_less(modules[module].computing + storing, setup.options.copies);
   };
   std::vector<std::string> overloaded;
   std::set<ModuleId> trailing;

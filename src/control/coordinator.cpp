@@ -9,8 +9,6 @@
 #include "control/member_repair.h"
 #include "control/notes.h"
 #include "control/padding.h"
-#include "control/repair.h"
-#include "control/reserves.h"
 #include "control/saving.h"
 #include "control/time_outs.h"
 
@@ -99,7 +97,7 @@ void Coordinator::receive(Peer from, const msg::KeepSteps& request) {
 void Coordinator::add_nodes() {
   detector_.add_nodes();
   bulletins_.add_nodes();
-  rebalancer_.emplace(context_, detector_);
+  controller_.emplace(context_, detector_);
 }
 
 void Coordinator::applied(const Entry& entry) {
@@ -333,11 +331,7 @@ void Coordinator::review() {
   if (membership_.move_seat()) return;
   if (entry::Place homes = rehome_from_draining(context_, detector_); !homes.moves.empty())
     return decide(homes);
-  Rebalancing rebalancing = rebalancer_->replace_slow_nodes();
-  if (rebalancing.place.moves.empty()) rebalancing.place = repair_placement(context_, detector_);
-  if (rebalancing.place.moves.empty()) rebalancing.place = choose_reserves(context_, detector_);
-  if (rebalancing.place.moves.empty()) rebalancing = rebalancer_->review();
-  for (const NodeId node : rebalancing.still_slow) detector_.find_still_slow(node);
+  Rebalancing rebalancing = controller_->review();
   for (std::string& reason : rebalancing.reasons) note({ledger_.progress().saved, std::move(reason)});
   if (!rebalancing.place.moves.empty()) decide(std::move(rebalancing.place));
 }

@@ -2,10 +2,10 @@
 
 #include "consensus/replicated_log.h"
 #include "control/bulletin_sender.h"
+#include "control/controller.h"
 #include "control/log_spread.h"
 #include "control/membership.h"
 #include "control/overrun_tracer.h"
-#include "control/rebalancer.h"
 #include "control/returned_steps.h"
 #include "control/seat_watch.h"
 
@@ -64,7 +64,7 @@ class Coordinator {
   const std::uint64_t identity_ = context_.host.random();
   FailureDetector detector_;
   Membership membership_{context_, detector_, log_};
-  std::optional<Rebalancer> rebalancer_{std::in_place, context_, detector_};  // never empty
+  std::optional<Controller> controller_{std::in_place, context_, detector_};  // never empty
   BulletinSender bulletins_;
   OverrunTracer tracer_{*context_.run};
   LogSpread log_spread_;

@@ -138,11 +138,15 @@ void FailureDetector::watch(NodeId node, const msg::Report& report, Tick due) {
   Entry& entry = nodes_[node];
   entry.due = due_at(report.reading, due);
   entry.meter.see(report, context_.now);
-  Slowness::Evidence evidence{
-      .due = due, .usual_service_ms = usual_service_ms_, .usual_round_trip = usual_round_trip_ / kTickLength};
+  gauge_.see(node, report, context_.now);
+  Slowness::Evidence evidence{.due = due,
+                              .usual_service_ms = usual_service_ms_,
+                              .usual_round_trip = usual_round_trip_ / kTickLength,
+                              .slowdown = slowdown(node)};
   for (const auto& [own, blocks] : report.copies) {
     const NodeId twin = context_.placement.twin(own.module, node);
     if (twin == kNoNode) continue;
+    evidence.planned_load += context_.run->plan.work[own.module] / context_.run->nodes[node].threads;
     evidence.copies.push_back({{&own, entry.due, entry.meter.service_ms()}, sighting(own.module, twin)});
     if (!blocks.empty()) evidence.copies.back().events = blocks.back().activity.synaptic_events;
   }
@@ -180,6 +184,7 @@ std::string FailureDetector::describe(Slowness::Verdict verdict) const {
 }
 
 void FailureDetector::compare_service_times() {
+  slowdowns_ = gauge_.slowdowns(nodes_.size(), context_.now);
   std::vector<double> times;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     if (up(node) && meter(node).service_ms() > 0) times.push_back(meter(node).service_ms());

@@ -4,6 +4,7 @@
 #include "control/ledger.h"
 #include "control/service_meter.h"
 #include "control/slowness.h"
+#include "control/speed_gauge.h"
 #include "protocol/run_context.h"
 
 namespace myelin {
@@ -78,6 +79,8 @@ class FailureDetector {
   const BrokenLinks& links() const { return links_; }
   // Empty in an unpaced run.
   const ServiceMeter& meter(NodeId node) const { return nodes_[node].meter; }
+  // As SpeedGauge has it, at the last review.
+  double slowdown(NodeId node) const { return node < slowdowns_.size() ? slowdowns_[node] : 1; }
   // The share of its threads that its computing copies need, once all of them are live.
   std::optional<double> load(NodeId node) const;
   // How many ticks behind the clock a copy was at its node's last report, if it computes and the run is
@@ -135,6 +138,8 @@ class FailureDetector {
   double usual_service_ms_ = 0;  // the median of the nodes that compute
   Nanos usual_round_trip_ = 0;
   std::vector<Entry> nodes_;
+  SpeedGauge gauge_;
+  std::vector<double> slowdowns_;
   BrokenLinks links_{context_};
 };
 

@@ -2,11 +2,9 @@
 #pragma once
 
 #include "control/failure_detector.h"
+#include "protocol/leads.h"
 
 namespace myelin {
-
-// Above this share of its threads, a node has too little left for its network and for catching up.
-inline constexpr double kFullLoad = 0.8;
 
 // Where nothing has been measured during the run, the plan and the survey stand in.
 struct Measurements {

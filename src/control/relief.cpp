@@ -79,7 +79,7 @@ class Relief {
   void give_up_unfit_home(ModuleId module) {
     // One that was too slow is tried again later.
     const auto waits_in_vain = [&](const Holder& third) {
-      return third.computes && trends_.unfit[third.node] && !detector_.ever_slow(third.node);
+      return third.computes && !third.helps && trends_.unfit[third.node] && !detector_.ever_slow(third.node);
     };
     const std::span<const Holder> extras = context_.placement.extras(module);
     const auto third = std::ranges::find_if(extras, waits_in_vain);
@@ -98,8 +98,9 @@ class Relief {
   // One copy of a module at a time, so that the other is there to hide the hand-over.
   bool may_move(Resident copy, NodeId to) {
     const ModuleId module = copy.module;
-    if (moved_[module] || trends_.resting[module] || !context_.placement.extras(module).empty() ||
-        pinned(module) || trends_.unfit[to] || !detector_.healthy(to) || context_.progress.is_draining(to) ||
+    if (moved_[module] || trends_.resting[module] ||
+        !std::ranges::all_of(context_.placement.extras(module), &Holder::helps) || pinned(module) ||
+        trends_.unfit[to] || !detector_.healthy(to) || context_.progress.is_draining(to) ||
         detector_.ever_slow(to) || to == holders(module)[copy.slot].node)
       return false;
     const NodeId from = holders(module)[copy.slot].node;
@@ -120,6 +121,7 @@ class Relief {
     residents_[to].push_back(copy);
     entry::Move next{copy.module, holders(copy.module)};
     if (detector_.only_slow(from)) {
+      std::erase_if(next.holders, [&](const Holder& helper) { return helper.node == to; });
       next.holders.push_back({to, true});
     } else {
       next.homes = homes(copy.module);

@@ -26,7 +26,8 @@ class PlacementRepair {
         alone_(load_.size()) {
     for (ModuleId module = 0; module < run_.model.part_count(); ++module) {
       const auto& holders = context.placement.holders[module];
-      for (const Holder& holder : holders) load_[holder.node] += work(module, holder.computes);
+      for (const Holder& holder : holders)
+        load_[holder.node] += work(module, holder.computes && !holder.helps);
       for (const std::size_t slot : {0, 1}) {
         const CopyStatus* twin = detector.status(module, holders[1 - slot].node);
         if (computes(1) && (twin == nullptr || !twin->live || failed(holders[1 - slot].node)))
@@ -79,6 +80,11 @@ class PlacementRepair {
     // Both compute until it has caught up, so that the run does not wait.
     if (standby_should_compute()) holders[1] = computing(nodes_[1]);
     holders.insert(holders.end(), returning.begin(), returning.end());
+    for (const Holder& extra : context_.placement.extras(module)) {
+      if (extra.helps && context_.running() && !failed(extra.node) &&
+          std::ranges::count(holders, extra.node, &Holder::node) == 0)
+        holders.push_back(extra);
+    }
     const auto is_elsewhere = [&](NodeId node) { return run_.domains.apart(node, nodes_[0]); };
     const auto whole_elsewhere =
         std::ranges::find_if(nodes_, [&](NodeId node) { return is_elsewhere(node) && complete({node}, 0); });
@@ -146,6 +152,11 @@ class PlacementRepair {
   // Without the memory to compute, it still holds the blocks, so that saving goes on.
   Holder holder_in(std::size_t slot) {
     const NodeId node = nodes_[slot];
+    const Holder* own = context_.placement.find(module_, node);
+    const Holder* twin = context_.placement.find(module_, nodes_[1 - slot]);
+    if (own != nullptr && own->stores_only && twin != nullptr && twin->computes && !failed(twin->node) &&
+        !detector_.suspected(twin->node))
+      return *own;
     return computes(slot) && has_memory(node) ? computing(node) : Holder{node};
   }
   Holder computing(NodeId node) {
@@ -177,10 +188,13 @@ class PlacementRepair {
       const bool is_member = std::ranges::find(context_.members, node) != context_.members.end();
       // The plan does not say how much of a module's memory is its tail, which a standby needs too.
       const bool is_small = !has_memory(node);
+      const Holder* holder = context_.placement.find(module_, node);
+      const bool helps = holder != nullptr && holder->helps;
       // The nodes of a lost zone time out one after another, so one that is missed may be the next.
-      return std::tuple(computes(slot) && is_small, detector_.missed(node), !apart(node, slot), !holds,
-                        is_small, load > 1, alone_[node] || detector_.ever_slow(node), load > kFullLoad,
-                        is_member, strain_with_module(node, slot) * (is_reserve ? kHeadStart : 1));
+      return std::tuple(computes(slot) && is_small, detector_.missed(node), !apart(node, slot),
+                        !holds || helps, is_small, load > 1, alone_[node] || detector_.ever_slow(node),
+                        load > kFullLoad, !helps, is_member,
+                        strain_with_module(node, slot) * (is_reserve ? kHeadStart : 1));
     };
     NodeId best = kNoNode;
     decltype(cost(best)) best_cost;
@@ -306,7 +320,7 @@ NodeId destination(const RunContext& context, const FailureDetector& detector, M
   if (!detector.only_trails(holders[slot].node) || detector.only_trails(holders[1 - slot].node))
     return homes[slot];
   for (const Holder& third : context.placement.extras(module)) {
-    if (third.computes && std::ranges::count(homes, third.node) == 0) return third.node;
+    if (third.computes && !third.helps && std::ranges::count(homes, third.node) == 0) return third.node;
   }
   return homes[slot];
 }
@@ -321,19 +335,22 @@ bool keeps_up(const FailureDetector& detector, ModuleId module, NodeId third, No
 NodeId best_source(const RunContext& context, const FailureDetector& detector, ModuleId module, NodeId node) {
   NodeId best = kNoNode;
   // Sending a tail slows a machine's frames, so it is left to the one that is handing over, not to its twin.
+  // But a late run cannot wait for that.
   NodeId leaving = kNoNode;
   for (const std::size_t slot : {0, 1}) {
-    if (destination(context, detector, module, slot) == node)
+    const bool twin_is_late = detector.lag(module, context.placement.staying(module)[1 - slot]) > kBlockTicks;
+    if (!twin_is_late && destination(context, detector, module, slot) == node)
       leaving = context.placement.staying(module)[slot];
   }
-  std::tuple<bool, bool, bool, bool, bool, Tick> best_merit;
+  std::tuple<bool, bool, bool, bool, bool, bool, Tick, Tick> best_merit;
   for (const Holder& holder : context.placement.holders[module]) {
     const CopyStatus* status = detector.status(module, holder.node);
     if (holder.node == node || status == nullptr) continue;
     const bool current = detector.has_saved_state(module, holder.node);
-    const std::tuple merit(!detector.link_broken(node, holder.node), current,
+    const std::tuple merit(!detector.link_broken(node, holder.node), current, !detector.overdue(holder.node),
                            current && holder.node == leaving && !detector.suspected(leaving),
-                           current && status->live, detector.healthy(holder.node), status->held);
+                           current && status->live, detector.healthy(holder.node), status->held,
+                           status->computed);
     if (best != kNoNode && merit <= best_merit) continue;
     best = holder.node;
     best_merit = merit;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/time_outs.h"
+#include "protocol/leads.h"
 
 namespace myelin {
 namespace {
@@ -16,6 +17,8 @@ constexpr Tick kPatience = kTimeOut - kFarBehind;
 constexpr Tick kLongPatience = 3 * kTimeOut;
 // Sound machines of one cluster differ by less.
 constexpr double kContrast = 1.5;
+// Those whose cores are all busy differ by more.
+constexpr double kContrastWhileLate = 2;
 
 }  // namespace
 
@@ -34,13 +37,17 @@ bool Slowness::trails_in_saving(const Copy& copy, const Evidence& evidence) {
          durable + kFarBehind / 2 <= twin->durable;
 }
 
-// A copy that is more than the lead behind could not stand in for its twin unnoticed. When the twin is late
-// too, the run is overloaded, and moving work would only make more.
+// A copy that is more than the lead behind could not stand in for its twin unnoticed.
 bool Slowness::slower_than_twin(const Copy& copy, const Evidence& evidence) const {
   const auto& [own, twin, events] = copy;
-  return twin.status != nullptr && own.status->computed >= 0 && twin.lag() <= 2 * allowed_lag_ &&
-         own.lag() > std::max<Tick>(twin.lag(), 0) + allowed_lag_ &&
-         own.service_ms > kContrast * std::max(twin.service_ms, evidence.usual_service_ms);
+  if (twin.status == nullptr || own.status->computed < 0 ||
+      own.lag() <= std::max<Tick>(twin.lag(), 0) + allowed_lag_)
+    return false;
+  // Copies then wait for threads on sound nodes too. So it must compute slowly, and too slowly for calm
+  // ticks.
+  if (is_late(twin))
+    return evidence.slowdown > kContrastWhileLate && evidence.slowdown * evidence.planned_load > kFullLoad;
+  return own.service_ms > kContrast * std::max(twin.service_ms, evidence.usual_service_ms);
 }
 
 // It is losing ground, and not for having more to do. A module that never kept time here is not handed on.
@@ -75,11 +82,16 @@ void Slowness::see(const Evidence& evidence) {
     if (old != before.end()) charges.saves_until += gap - elapsed;
     if (!trails_in_saving(copy, evidence))
       charges.saves_until = std::max(charges.saves_until, due + kPatience);
+    // So has one whose twin was far behind the clock: it may have blocks and a checkpoint to fetch.
+    if (has_twins_ && copy.twin.status != nullptr && copy.twin.status->live && copy.twin.lag() > kFarBehind)
+      charges.saves_until = std::max(charges.saves_until, due + kLongPatience);
     const bool slow = has_twins_
                           ? slower_than_twin(copy, evidence)
                           : copy.own.status->live && slower_than_before(copy, evidence, elapsed, charges);
+    // A late run needs its second sender sooner.
+    const Tick haste = slow && has_twins_ && is_late(copy.twin) ? kLongPatience / kTimeOut : 1;
     charges.slow_for =
-        std::clamp<Tick>(charges.slow_for + (slow ? elapsed : -(elapsed + 1) / 2), 0, patience_);
+        std::clamp<Tick>(charges.slow_for + (slow ? haste * elapsed : -(elapsed + 1) / 2), 0, patience_);
   }
 }
 

@@ -28,6 +28,8 @@ class Slowness {
     Tick due = 0;                 // now
     double usual_service_ms = 0;  // of the median node
     Tick usual_round_trip = 0;    // likewise, to the leader
+    double slowdown = 1;          // of this node against its twins, over the same ticks
+    double planned_load = 0;
   };
   struct Verdict {
     enum class Kind : std::uint8_t { kSaves, kComputes, kHoldsUpTheRun };
@@ -54,6 +56,7 @@ class Slowness {
   };
 
   static bool trails_in_saving(const Copy& copy, const Evidence& evidence);
+  bool is_late(const Sighting& copy) const { return copy.lag() > 2 * allowed_lag_; }
   bool slower_than_twin(const Copy& copy, const Evidence& evidence) const;
   static bool slower_than_before(const Copy& copy, const Evidence& evidence, Tick elapsed, Charges& charges);
 

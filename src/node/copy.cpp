@@ -15,6 +15,24 @@ constexpr Tick kUsualSavingLag = 4 * kBlockTicks;
 // For the time-out, and for a substitute to build its module and catch up.
 constexpr Nanos kYouth = 3 * kSecond;
 
+// The last tick of the blocks since `from` whose computing made the run notably later, once that is over.
+std::optional<Tick> end_of_burst(const Tail& tail, Tick from) {
+  constexpr Nanos kNotableLoss = kBlockTicks * kTickLength;
+  Nanos lost = 0;
+  Tick end = 0;
+  for (; from < tail.end(); from = round_down(from, kBlockTicks) + kBlockTicks) {
+    const Block& block = *tail.block_at(from);
+    if (block.holdups.empty()) continue;
+    Nanos loss = 0;
+    for (const std::int32_t us : std::span(block.holdups.compute_us).subspan(from - block.from))
+      loss += us * kMicrosecond - kTickLength;
+    if (loss < kNotableLoss / 4) continue;
+    lost += loss;
+    end = block.to();
+  }
+  return lost > kNotableLoss && end < tail.end() ? std::optional(end - 1) : std::nullopt;
+}
+
 }  // namespace
 
 Copy::Copy(RunContext& context, ModuleLog& log, TickPort& port, ModuleId module)
@@ -53,10 +71,21 @@ CopyFacts Copy::facts() const {
                   .runner = CopyFacts::Runner::kNone,
                   .late = late_,
                   .blocks_first = young() && !learns_ &&
-                                  (saving_lags_ || (role() == HolderRole::kExtra && !holder->computes))};
+                                  (saving_lags_ || (role() == HolderRole::kExtra && !holder->computes)),
+                  .skips_past = skips_past_};
   if (computation_) {
     facts.runner = computation_->live() ? CopyFacts::Runner::kLive : CopyFacts::Runner::kReplaying;
-    facts.far_behind = computation_->tick() + kMostRecomputed < std::max(tail().end(), saved);
+    // A late run may leave this copy no time at all, and one checkpoint after another would only fill the
+    // wire.
+    const bool just_had_one =
+        context_.progress.lateness_us > 0 && context_.now < given_checkpoint_at_ + kSecond;
+    facts.far_behind =
+        !just_had_one && computation_->tick() + kMostRecomputed < std::max(tail().end(), saved);
+    // The twin may have many, of which only the newest is worth its time on the wire.
+    const Tick recent = std::max(tail().end(), saved) - kUsualSavingLag;
+    if (facts.far_behind && late_ && context_.running() && !facts.blocks_first && !learns_ &&
+        tail().checkpoints().back()->tick + kMostRecomputed / 2 < recent)
+      facts.skips_past = recent;
   }
   return facts;
 }
@@ -156,12 +185,24 @@ void Copy::start_or_stop_runner() {
 }
 
 void Copy::watch_pace(Tick paced_limit) {
-  saving_lags_ = context_.progress.saved + kUsualSavingLag < paced_limit;
+  // The ticks that a late run has yet to compute wait for no holder.
+  const Tick lateness = std::max<Tick>(context_.progress.lateness_us, 0) / (kTickLength / kMicrosecond);
+  saving_lags_ = context_.progress.saved + kUsualSavingLag + lateness < paced_limit;
   late_ = false;
+  skips_past_.reset();
   if (!computation_ || !context_.run->options.paced) return;
   const Tick to_spare = computation_->tick() + kBlockTicks - paced_limit;
   late_ = to_spare < 0;
+  if (late_ && context_.running() && !learns_) skips_past_ = worth_skipping();
   if (context_.running() && !late_) context_.wake_at(context_.now + (to_spare + 1) * kTickLength);
+}
+
+std::optional<Tick> Copy::worth_skipping() const {
+  const Tick from = std::max(computation_->bound_for(), tail().checkpoints().back()->tick);
+  const auto leader = context_.placement.leaders.find(module_);
+  if (leader != context_.placement.leaders.end() && leader->second == context_.self)
+    return from + kBlockTicks / 2;
+  return end_of_burst(tail(), std::max(from, tail().end() - kMostRecomputed));
 }
 
 void Copy::prune() {
@@ -200,9 +241,10 @@ void Copy::receive(NodeId from, const msg::Fetch& fetch) {
   shipper_.receive(from, fetch);
   // Recomputing from an old checkpoint would take the asker's machine seconds at full load.
   const Holder* asker = context_.placement.find(module_, from);
-  const bool stale = tail().checkpoints().back()->tick + kMostRecomputed < tail().end();
-  if (stale && fetch.checkpoint < tail().end() && asker != nullptr && asker->computes && computation_ &&
-      computation_->live())
+  if (asker == nullptr || !asker->computes || !computation_ || !computation_->live()) return;
+  const Tick newest = tail().checkpoints().back()->tick;
+  if (fetch.skips ? newest <= fetch.checkpoint && fetch.checkpoint < computation_->tick()
+                  : newest + kMostRecomputed < tail().end() && fetch.checkpoint < tail().end())
     computation_->ask_for_checkpoint();
 }
 
@@ -238,6 +280,9 @@ void Copy::receive(NodeId from, msg::Shipment& shipment) {
                               nodes[from].name, tail().end()));
   }
   log_.splice(module_);
+  if (!shipment.checkpoints.empty() &&
+      shipment.checkpoints.back()->tick + kMostRecomputed > context_.progress.saved)
+    given_checkpoint_at_ = context_.now;
   confirmation_.expect(shipment.confirmed);
 }
 

@@ -79,6 +79,7 @@ class Copy {
 
   void start_or_stop_runner();
   void watch_pace(Tick paced_limit);
+  std::optional<Tick> worth_skipping() const;
   void prune();
   void keep_record();
 
@@ -97,11 +98,13 @@ class Copy {
   Confirmation confirmation_{context_, log_, module_};
   TailFetcher fetcher_{context_, module_};
   const Nanos young_until_;
+  Nanos given_checkpoint_at_ = INT64_MIN;
   // At the last poll.
   bool memory_is_short_ = false;
   std::optional<Tick> released_at_;  // the saved mark when it ceased to be a holder
   bool late_ = false;
   bool saving_lags_ = false;
+  std::optional<Tick> skips_past_;
 };
 
 }  // namespace myelin

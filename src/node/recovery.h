@@ -22,6 +22,8 @@ struct CopyFacts {
   bool far_behind = false;    // it has more to recompute than a checkpoint is worth
   bool blocks_first = false;  // it is a new holder, and saving may wait for the blocks on its twin's wire
   bool in_reserve = false;
+  // A checkpoint past this tick would save it so much work that its twin is to make one.
+  std::optional<Tick> skips_past;
 };
 
 enum class CopyState : std::uint8_t {

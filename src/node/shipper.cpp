@@ -60,7 +60,8 @@ void Shipper::answer(NodeId to, Asker& asker, const Tail& tail, Tick confirmed) 
   const Tick saved = context_.progress.saved;
   msg::Fetch fetch = asker.fetch;
   const Tick ahead = tail.reach() - std::max(fetch.from, fetch.reach);
-  if (ahead < (fetch.only_if_ahead ? kFarAhead : 1)) return;
+  const bool has_wanted = fetch.skips && tail.checkpoints().back()->tick > fetch.checkpoint;
+  if (ahead < (fetch.only_if_ahead && !has_wanted ? kFarAhead : 1)) return;
   if (fetch.in_reserve && tail.bytes() > kMostReserveBytes) return;
   const bool afresh = fetch.from < tail.start();
   if (afresh && !starts_early_enough(tail, context_.run->options.first_tick, saved)) return;
@@ -99,13 +100,15 @@ void Shipper::send_piece(NodeId to, Asker& asker, const Tail& tail) {
   context_.send(to, std::move(piece), asker.channel());
   context_.wake_at(context_.now + 1);
   if (transfer.offset < bytes_in_pieces(*transfer.checkpoint)) return;
-  asker.sent_checkpoint = transfer.checkpoint->tick;
-  asker.sent_at = context_.now;
   send(to, asker, std::move(transfer.shipment), tail);
   asker.transfer.reset();
 }
 
 void Shipper::send(NodeId to, Asker& asker, msg::Shipment shipment, const Tail& tail) {
+  if (!shipment.checkpoints.empty()) {
+    asker.sent_checkpoint = shipment.checkpoints.back()->tick;
+    asker.sent_at = context_.now;
+  }
   std::size_t bytes = 0;
   for (const BlockPtr& block : shipment.blocks) bytes += block->bytes();
   for (const CheckpointPtr& checkpoint : shipment.checkpoints) bytes += checkpoint->state.size();

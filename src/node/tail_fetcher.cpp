@@ -28,14 +28,16 @@ void TailFetcher::poll(const Tail& tail, const CopyFacts& copy) {
   const FetchAction action = next_fetch(copy);
   if (action == FetchAction::kNone) return;
   if (std::exchange(reach_, tail.reach()) != tail.reach()) due_ = 0;
+  if (!std::exchange(skips_, copy.skips_past.has_value()) && skips_) due_ = 0;
   if (!has_source() || !context_.reached(due_)) return;
   context_.wake_at(due_ = context_.now + kFetchAgain);
   const bool whole = action == FetchAction::kWholeTail;
-  context_.send(
-      source_,
-      msg::Fetch{module_, whole ? -1 : tail.end(), checkpoints_after(tail, checkpoints_wanted(copy)),
-                 action == FetchAction::kNextBlocksIfAhead, whole ? 0 : tail.reach(), copy.in_reserve},
-      Channel::kBulk);
+  context_.send(source_,
+                msg::Fetch{module_, whole ? -1 : tail.end(),
+                           copy.skips_past.value_or(checkpoints_after(tail, checkpoints_wanted(copy))),
+                           action == FetchAction::kNextBlocksIfAhead, whole ? 0 : tail.reach(),
+                           copy.in_reserve, skips_},
+                Channel::kBulk);
 }
 
 }  // namespace myelin

@@ -22,6 +22,7 @@ class TailFetcher {
   NodeId source_ = kNoNode;
   Nanos due_ = 0;
   Tick reach_ = -1;  // of the tail, when it last had something to ask
+  bool skips_ = false;
 };
 
 }  // namespace myelin

@@ -73,7 +73,8 @@ void check(const Setup& setup, const entry::Move& move) {
   MYELIN_WELL_FORMED(is_module(setup, move.module));
   check_holders(setup, move.holders);
   if (!move.homes.empty()) check_homes(setup, move.homes);
-  MYELIN_WELL_FORMED(move.reserve.value_or(kNoNode) == kNoNode || is_node(setup, *move.reserve));
+  for (const NodeId node : {move.reserve.value_or(kNoNode), move.leader.value_or(kNoNode)})
+    MYELIN_WELL_FORMED(node == kNoNode || is_node(setup, node));
 }
 
 void check(const Setup& setup, const entry::Place& place) {
@@ -283,8 +284,10 @@ void check_placement(const Setup& setup, const Placement& placement) {
   MYELIN_WELL_FORMED(placement.holders.size() == setup.model.part_count());
   for (const auto& holders : placement.holders) check_holders(setup, holders);
   for (const auto& [module, homes] : placement.new_homes) check_homes(setup, homes);
-  for (const auto& [module, node] : placement.reserves)
-    MYELIN_WELL_FORMED(is_module(setup, module) && is_node(setup, node));
+  for (const auto* chosen : {&placement.reserves, &placement.leaders}) {
+    for (const auto& [module, node] : *chosen)
+      MYELIN_WELL_FORMED(is_module(setup, module) && is_node(setup, node));
+  }
 }
 
 void check_members(const Setup& setup, const std::vector<NodeId>& members) {

@@ -154,7 +154,9 @@ struct Move {
   std::vector<Holder> holders;
   Homes homes;                    // from now on; empty if they stay
   std::optional<NodeId> reserve;  // likewise; kNoNode for none
-  MYELIN_FIELDS(module, holders, homes, reserve)
+  std::optional<NodeId> leader;   // likewise
+  MYELIN_FIELDS(module, holders, homes, reserve, leader)
+  static constexpr std::size_t kFixedFields = 4;
 };
 
 struct Place {

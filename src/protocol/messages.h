@@ -201,7 +201,8 @@ struct Fetch {
   bool only_if_ahead = false;
   Tick reach = 0;           // of the asker's stub, if it has one
   bool in_reserve = false;  // the answer may trickle
-  MYELIN_FIELDS(module, from, checkpoint, only_if_ahead, reach, in_reserve)
+  bool skips = false;       // a twin that is past `checkpoint`, and has no later one, is to make one
+  MYELIN_FIELDS(module, from, checkpoint, only_if_ahead, reach, in_reserve, skips)
 };
 
 struct Shipment {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/leads.h"
+
 namespace myelin {
 
 const Holder* Placement::find(ModuleId module, NodeId node) const {
@@ -23,6 +25,14 @@ NodeId Placement::twin(ModuleId module, NodeId node) const {
 NodeId Placement::reserve(ModuleId module) const {
   const auto found = reserves.find(module);
   return found == reserves.end() ? kNoNode : found->second;
+}
+
+std::vector<ModuleId> Placement::computed_once() const {
+  std::vector<ModuleId> modules;
+  for (ModuleId module = 0; module < holders.size(); ++module) {
+    if (std::ranges::any_of(holders[module], &Holder::stores_only)) modules.push_back(module);
+  }
+  return modules;
 }
 
 bool Placement::held_only_by(ModuleId module, NodeId one, NodeId other) const {
@@ -48,6 +58,11 @@ Placement initial_placement(const Setup& setup) {
   for (const Homes& homes : setup.plan.homes) {
     placement.holders.push_back({{homes[0], true}, {homes[1], setup.options.copies == 2}});
   }
+  if (!setup.options.auto_copies) return placement;
+  std::vector<double> load_of_thread(setup.nodes.size());
+  std::ranges::transform(setup.nodes, load_of_thread.begin(),
+                         [](const NodeSpec& node) { return 1 / node.power(); });
+  store_where_full(setup, setup.plan.work, load_of_thread, placement);
   return placement;
 }
 

@@ -122,7 +122,10 @@ inline Tick saving_end(const RunOptions& options, const Progress& progress) {
 struct Holder {
   NodeId node = 0;
   bool computes = false;
-  MYELIN_FIELDS(node, computes)
+  bool helps = false;        // it is an extra that computes while the run is late
+  bool stores_only = false;  // it is one of the two that stay, and would compute if its node had room
+  MYELIN_FIELDS(node, computes, helps, stores_only)
+  static constexpr std::size_t kFixedFields = 2;
   bool operator==(const Holder&) const = default;
 };
 
@@ -145,7 +148,10 @@ struct Placement {
   std::map<ModuleId, Homes> new_homes;  // in place of the plan's
   // Nodes that keep the module's tail in memory. One that is also an extra holder is standing in.
   std::map<ModuleId, NodeId> reserves;
-  MYELIN_FIELDS(version, holders, new_homes, reserves)
+  // While the run is overloaded: the holders that go first, in place of those that the plan would choose.
+  std::map<ModuleId, NodeId> leaders;
+  MYELIN_FIELDS(version, holders, new_homes, reserves, leaders)
+  static constexpr std::size_t kFixedFields = 4;
 
   // Where a module belongs while all is well.
   const Homes& homes(const Plan& plan, ModuleId module) const;
@@ -158,6 +164,8 @@ struct Placement {
   // kNoNode unless the node stays.
   NodeId twin(ModuleId module, NodeId node) const;
   bool held_only_by(ModuleId module, NodeId one, NodeId other) const;
+  // The modules whose second copy only stores, for lack of room.
+  std::vector<ModuleId> computed_once() const;
 };
 
 Progress initial_progress(const Setup& setup);

@@ -39,6 +39,7 @@ Pipeline::Pipeline(TickContext& context, ModuleId module, std::shared_ptr<Steppe
   }
   if (has_helpers_ && stepper_->engine().has_rounds())
     crew_ = std::make_unique<Crew>(*context.host, context.run->nodes[context.self].threads);
+  output_->tick_cost = 0;
   output_->tick = stepper_->tick();
 }
 
@@ -88,9 +89,7 @@ std::optional<Task> Pipeline::task_at_front(Tick tick, Nanos now) {
 }
 
 // Any task of another module at the same tick goes first, since that needs no waiting.
-std::int64_t Pipeline::rank_of_help() const {
-  return 2 * tick() + kLoyalty + 1 + (tick() < needed_from ? 2 * kMaxTick : 0);
-}
+std::int64_t Pipeline::rank_of_help() const { return 2 * tick() + kLoyalty + 1 + rank_of_giving_way(tick()); }
 
 void Pipeline::help(unsigned thread, const std::function<std::int64_t()>& others) {
   crew_->help(thread, [&] {
@@ -104,7 +103,7 @@ void Pipeline::offer(Choice& choice) {
   const bool hurries = !crew_ && dominates_ && tick_cost() > 2 * kShortTask;
   const auto offer = [&](const Task& task, bool sends, bool in_cache, std::size_t count = 1) {
     const Tick lead = (sends ? kSendersLead : 0) + (hurries && task.kind != Kind::kSlice ? kOpeningLead : 0);
-    const Tick gives_way = task.tick < needed_from ? 2 * kMaxTick : 0;
+    const Tick gives_way = rank_of_giving_way(task.tick);
     choice.offer(task, 2 * task.tick - lead + (in_cache ? 0 : kLoyalty) + gives_way, count);
   };
   const Tick opened = front_.tick();
@@ -183,7 +182,8 @@ Tick Pipeline::ticks_for_a_task(Tick tick, const RunView& view) const {
   const Nanos cost = std::max<Nanos>(tick_cost(), 1);
   const Tick in_hand = std::min(limit.load(), input_until_.load()) - tick;
   const Tick end = tick < view.end ? std::min(view.end, block_end_.load()) : block_end_.load();
-  const Tick wanted = std::max(kShortTask / cost, std::min(in_hand / 3, kLongTask / cost));
+  const Tick wanted =
+      std::max(kShortTask / cost, std::min(in_hand / 3, (turn > 0 ? kShortTask : kLongTask) / cost));
   return std::max<Tick>(std::min({wanted, in_hand, end - tick}), 1);
 }
 
@@ -227,6 +227,8 @@ void Pipeline::compute(Task& task, const RunView& view) {
       return stepper_->engine().advance(task.tick, task.index);
     case Kind::kCloseBlock:
       for (Bytes& room : checkpoint_rooms_->take()) stepper_->rooms.push_back(std::move(room));
+      // In a late run, waiting a block for fresh memory to be touched aside would cost more than it saves.
+      if (limit > task.tick + kBlockTicks && wants_checkpoint.exchange(false)) stepper_->add_checkpoint();
       return stepper_->close_block();
     case Kind::kCutStub:
       return stepper_->cut_stub();

@@ -68,6 +68,7 @@ class Pipeline {
   // --- For the receiving thread.
   std::atomic<Tick> limit = 0;                 // the first tick that may not begin
   std::atomic<Tick> needed_from = 0;           // nobody waits for earlier ticks, which therefore give way
+  std::atomic<Tick> turn = 0;                  // among the copies that give way
   std::atomic<Tick> stepped = 0;               // a robot's step ends here, and must be saved
   std::atomic<bool> wants_checkpoint = false;  // within two blocks
   // No more ticks begin. Gives the stepper up once those under way have ended, and until then null.
@@ -111,6 +112,9 @@ class Pipeline {
   std::optional<Task> task_at_front(Tick tick, Nanos now);
   std::int64_t rank_of_help() const;
   void run_whole(const Task& task);
+  std::int64_t rank_of_giving_way(Tick tick) const {
+    return tick < needed_from ? 2 * kMaxTick * (1 + turn) : 0;
+  }
   bool has_input(Tick tick);
   Tick take_intake(Tick tick, Tick stop);
   Tick ticks_for_a_task(Tick tick, const RunView& view) const;

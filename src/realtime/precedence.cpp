@@ -2,69 +2,102 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
+
+#include "protocol/leads.h"
+#include "protocol/pages.h"
 
 namespace myelin {
 namespace {
 
-// A copy that would follow asks so often, and counts as late from as many ticks behind the pacer's gate.
+// A copy that is catching up asks so often, and counts as late from as many ticks behind the pacer's gate.
 constexpr Tick kAskingGap = 4;
 // A twin that has not answered for this long may be gone.
 constexpr Nanos kSilence = 5 * kAskingGap * kTickLength;
+// Copies that are no further apart are level.
+constexpr Tick kLevel = 1;
 
 }  // namespace
 
 void Precedence::receive(NodeId from, const msg::Frames& frames, Nanos now) {
   for (const auto& [module, tick] : frames.reached) {
-    Twin& twin = twins_[module];
-    if (tick >= twin.tick || now > twin.heard_at + kSilence) twin = {now, tick, twin.gives_way};
+    Standing& standing = standings_[module];
+    if (tick < standing.tick && now <= standing.heard_at + kSilence) continue;
+    standing.heard_at = now;
+    standing.tick = tick;
+    standing.ahead_by.reset();
   }
   if (frames.asks_how_far) to_tell_.try_emplace(from, false);
 }
 
-// Every node comes to the same result.
-void Precedence::choose_leaders() {
-  const Blueprint& run = *context_.run;
-  std::vector<ModuleId> order(twins_.size());
-  std::iota(order.begin(), order.end(), 0);
-  const auto work_of = [&](ModuleId module) { return std::fmax(run.plan.work[module], 0); };
-  std::ranges::stable_sort(order, std::greater(), work_of);
-  std::map<NodeId, double> led;
-  // Nodes that have joined since are not in this setup.
-  const auto power_of = [&](NodeId node) { return run.nodes[node < run.nodes.size() ? node : 0].power(); };
-  leaders_.resize(order.size());
-  for (const ModuleId module : order) {
-    const auto load_with_it = [&](const Holder& holder) {
-      return std::pair(!holder.computes, (led[holder.node] + work_of(module)) / power_of(holder.node));
-    };
-    leaders_[module] = std::ranges::min(view_.placement->holders[module], {}, load_with_it).node;
-    led[leaders_[module]] += work_of(module);
-  }
+// How many times its planned work its ticks cost.
+double Precedence::surge(const Copy& copy) const {
+  constexpr double kLeastWork = 0.01;
+  return static_cast<double>(copy.tick_cost) / kTickLength /
+         std::fmax(context_.run->plan.work[copy.module], kLeastWork);
+}
+
+// It is still in a burst that the copies which go first have left. They would wait for each of its long
+// tasks.
+bool Precedence::skips(const Copy& copy, double surge_of_first, Nanos now) {
+  constexpr double kFarMore = 3;
+  constexpr Nanos kTimeForCheckpoint = 250 * kMillisecond;
+  Standing& standing = standings_[copy.module];
+  if (surge_of_first == 0 || surge(copy) < kFarMore * std::max(surge_of_first, 1.0) ||
+      standing.tick < copy.tick + kBlockTicks / 2)
+    return false;
+  if (standing.skips_until == kNever)
+    standing.skips_until = now + (learns(*context_.run, copy.module) ? 0 : kTimeForCheckpoint);
+  return now < standing.skips_until;
 }
 
 Nanos Precedence::poll(std::span<const Copy> copies, Tick paced_limit, Nanos now) {
   const Blueprint& run = *context_.run;
   if (!run.options.paced) return kNever;
+  const Placement& placement = *view_.placement;
   Nanos cost = 0;
   for (const Copy& copy : copies) cost += copy.tick_cost;
-  // Under a lesser load it did more harm than good: following cuts the loops within a node.
-  const bool overloaded = cost > 2 * run.nodes[context_.self].threads * kTickLength;
-  if (overloaded && std::exchange(placement_version_, view_.placement->version) != view_.placement->version)
-    choose_leaders();
+  const bool overloaded =
+      static_cast<double>(cost) > kOverload * run.nodes[context_.self].threads * kTickLength;
 
   bool any_asks = false;
+  std::vector<std::tuple<bool, Tick, const Copy*>> waiting;
+  double surge_of_first = 0;
   for (const Copy& copy : copies) {
-    const ModuleId module = copy.module;
-    Twin& twin = twins_[module];
-    const bool late = view_.running() && paced_limit - copy.tick > kAskingGap;
-    const bool would_follow = late && (twin.gives_way || (overloaded && leaders_[module] != context_.self));
-    twin.gives_way = would_follow && now < twin.heard_at + kSilence && twin.tick + 1 >= copy.tick;
-    any_asks |= would_follow;
-    if (!would_follow || now < next_asking_) continue;
-    for (const Holder& holder : view_.placement->holders[module]) {
-      if (holder.computes && holder.node != context_.self) to_tell_[holder.node] = true;
+    const auto& [module, tick, tick_cost] = copy;
+    Standing& standing = standings_[module];
+    if (!standing.ahead_by) standing.ahead_by = standing.tick - tick;
+    standing.turn = 0;
+    const bool late = view_.running() && paced_limit - tick > kAskingGap;
+    const Holder* own = late ? placement.find(module, context_.self) : nullptr;
+    standing.catching_up = own != nullptr && (standing.catching_up || overloaded || own->helps ||
+                                              placement.leaders.contains(module));
+    if (!standing.catching_up) {
+      standing.skips_until = kNever;
+      continue;
+    }
+
+    if (std::exchange(placement_version_, placement.version) != placement.version)
+      leaders_ = leading_holders(run, placement);
+    const bool leads = leaders_[module] == context_.self;
+    // Once there is time for both, two senders make up more of it than one.
+    const bool level_goes_first = leads || (!overloaded && !own->helps);
+    const bool twin_has_it = level_goes_first ? *standing.ahead_by > kLevel : standing.tick + kLevel >= tick;
+    if (twin_has_it && now < standing.heard_at + kSilence) {
+      waiting.emplace_back(!leads, -tick, &copy);
+    } else {
+      surge_of_first = std::max(surge_of_first, surge(copy));
+    }
+
+    for (const Holder& holder : placement.holders[module]) {
+      if (!holder.computes || holder.node == context_.self) continue;
+      any_asks = true;
+      if (now >= next_asking_) to_tell_[holder.node] = true;
     }
   }
+  std::ranges::sort(waiting);
+  for (std::uint32_t turn = 0; const auto& [follows, behind, copy] : waiting)
+    standings_[copy->module].turn = skips(*copy, surge_of_first, now) ? kSkips : ++turn;
+
   if (any_asks && now >= next_asking_) next_asking_ = now + kAskingGap * kTickLength;
   for (const auto& [node, asks] : std::exchange(to_tell_, {})) tell(node, copies, asks, now);
   return any_asks ? next_asking_ : kNever;

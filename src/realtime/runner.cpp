@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "realtime/precedence.h"
+
 namespace myelin {
 
 Runner::~Runner() {
@@ -50,7 +52,7 @@ void Runner::obey(RunnerOrders orders) {
   orders_ = std::move(orders);
 }
 
-Nanos Runner::poll(Tick paced_limit, bool gives_way, Nanos now) {
+Nanos Runner::poll(Tick paced_limit, std::uint32_t turn, Nanos now) {
   if (pipeline_ && !halting_ && orders_.checkpoint) {
     halting_ = pipeline_->tick() < orders_.checkpoint->tick;
     if (!halting_) orders_.checkpoint.reset();
@@ -66,7 +68,7 @@ Nanos Runner::poll(Tick paced_limit, bool gives_way, Nanos now) {
     for (const std::uint32_t actuator : context_.run->wiring.modules[module_].actuators)
       context_.actuated[actuator].close();
   }
-  if (pipeline_) return steer(paced_limit, gives_way, now);
+  if (pipeline_) return steer(paced_limit, turn, now);
   if (busy_ || !orders_.output) return kNever;
   if (!std::exchange(built_, true)) {
     // Building can take seconds, and must not hold back the modules that keep time.
@@ -144,7 +146,7 @@ void Runner::start_pipeline() {
   listening_from_ = fed_until_ = -1;
 }
 
-Nanos Runner::steer(Tick paced_limit, bool gives_way, Nanos now) {
+Nanos Runner::steer(Tick paced_limit, std::uint32_t turn, Nanos now) {
   Pipeline& pipeline = *pipeline_;
   // Neither its own log nor the senders can carry such a tail forward.
   const bool stranded = orders_.logged_end < 0;
@@ -160,8 +162,9 @@ Nanos Runner::steer(Tick paced_limit, bool gives_way, Nanos now) {
     inlets_.need_from(module_, listening_from_ = tick);
   }
   const Tick limit = std::max(std::min(paced_limit, orders_.room_until), orders_.logged_end);
-  set(pipeline.limit, active ? std::min(limit, orders_.pages_room_until) : 0);
-  set(pipeline.needed_from, gives_way ? kMaxTick : has_twin() ? orders_.logged_end : 0);
+  set(pipeline.limit, active && turn != Precedence::kSkips ? std::min(limit, orders_.pages_room_until) : 0);
+  set(pipeline.turn, turn);
+  set(pipeline.needed_from, turn > 0 ? kMaxTick : has_twin() ? orders_.logged_end : 0);
   set(pipeline.stepped, active ? view_.stepped : 0);
   if (std::exchange(orders_.wants_checkpoint, false)) pipeline.wants_checkpoint = true;
   if (!active) return kNever;

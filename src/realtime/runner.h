@@ -27,8 +27,8 @@ class Runner {
   // Whether it is closed, and no thread works for it any more.
   bool spent() const { return !stepper_ && !pipeline_ && !busy_; }
 
-  // Ticks before `paced_limit` may begin. Returns when to call it again.
-  Nanos poll(Tick paced_limit, bool gives_way, Nanos now);
+  // Ticks before `paced_limit` may begin, and `turn` is Precedence's. Returns when to call it again.
+  Nanos poll(Tick paced_limit, std::uint32_t turn, Nanos now);
   const std::shared_ptr<Pipeline>& pipeline() const { return pipeline_; }
 
  private:
@@ -39,7 +39,7 @@ class Runner {
   void absorb_page();
   void load();
   void start_pipeline();
-  Nanos steer(Tick paced_limit, bool gives_way, Nanos now);
+  Nanos steer(Tick paced_limit, std::uint32_t turn, Nanos now);
   Nanos feed_from_log(Tick tick, Nanos now);
   Nanos watch_feeds(Tick tick, Nanos now);
 

@@ -30,7 +30,8 @@ Timekeeper::Timekeeper(TickContext& context, ModuleId module)
 void Timekeeper::finished(Tick from, Tick to, const Times& times, const RunView& view) {
   const Nanos now = context_.host->now();
   const Tick ticks = to - from;
-  cost_.store(cost() + (times.thread_time / ticks - cost()) / kRecentTasks, std::memory_order_relaxed);
+  tasks_ = std::min(tasks_ + 1, kRecentTasks);
+  cost_.store(cost() + (times.thread_time / ticks - cost()) / tasks_, std::memory_order_relaxed);
   context_.figures.waking.add(times.began - times.ready);
   context_.figures.computing.add(now - std::max(times.began, last_end_), ticks);
   context_.figures.thread_time.add(times.thread_time, ticks);

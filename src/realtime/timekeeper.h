@@ -28,6 +28,7 @@ class Timekeeper {
   TickContext& context_;
   std::atomic<Nanos> cost_;
   Nanos last_end_ = INT64_MIN;
+  int tasks_ = 0;  // in that average: the plan's cost counts only until the first
   Nanos stalled_;  // the node's total by then
   MostlyNarrow lateness_us_;
   Holdups holdups_;

@@ -32,7 +32,7 @@ std::string lab_like_model(Random& random, ModuleId on_a_node) {
       "sensor = [{name = 'range', to = 'm0', channels = 2, gain = 0.1, deadline = 5, delay = 20}]\n";
   for (ModuleId module = 0; module < modules; ++module) {
     text += fmt::format(
-        "[[module]]\nname = 'm{}'\npopulation = [{{name = 'rest', size = 2000, cell = 'IF_curr_exp'}},\n"
+        "[[module]]\nname = 'm{}'\npopulation = [{{name = 'rest', size = 4000, cell = 'IF_curr_exp'}},\n"
         "{{name = 'out', size = 4, cell = 'IF_curr_exp', params = {{i_offset = 1.5}}}}]\n",
         module);
     std::map<ModuleId, std::int64_t> delays;
@@ -90,7 +90,8 @@ Scenario burst_scenario(std::uint64_t seed) {
   // A node's checkpoints take 0.3 s in all to send, as those of three full regions do.
   scenario.wires = {.delay = 800 * kMicrosecond,
                     .jitter = 1200 * kMicrosecond,
-                    .bulk_per_kilobyte = 12 * kMillisecond / on_a_node,
+                    .bulk_per_kilobyte = 6 * kMillisecond / on_a_node,
+                    .buffer = 4 << 10,
                     .datagram_loss_chance = 0.001};
   scenario.speed = {.compute = 2 * kMicrosecond,
                     .step = static_cast<Nanos>(kCalmLoad * kTickLength / on_a_node),
@@ -106,11 +107,11 @@ void Trial::catch_up_after_burst() {
   const Tick to = from + kBurstTicks;
   const NodeId slow = random.below(2 * kPairs);
   const NodeId lost = (slow + 2 * random.between(1, kPairs - 1)) % (2 * kPairs);
+  const bool has_slow_node = trouble.find("slow") != std::string::npos;
   const auto strike = [&] {
     cluster_.note("burst: " + trouble);
     spdlog::info("** n{} may be slow, and n{} lost", slow, lost);
-    if (trouble.find("slow") != std::string::npos)
-      world()[slow].speed.slowdown = trouble == "very slow" ? 10 : 3;
+    if (has_slow_node) world()[slow].speed.slowdown = trouble == "very slow" ? 10 : 3;
     if (trouble.ends_with("lost")) world()[lost].lose_power();
   };
 
@@ -131,6 +132,7 @@ void Trial::catch_up_after_burst() {
   }
   world().at(stopwatch.origin + random.between(from - 20, to) * kTickLength, strike);
   await_ticks(from - 100);
+  require(last_ticks.size() == 2 * std::size_t{modules}, "a third copy computed before the burst");
   Tick end = to + kWatchedTicks;
   while (cluster_.progress().saved < end) {
     require(world().now() < kLongestRun, "{}: the run does not catch up", trouble);
@@ -143,7 +145,10 @@ void Trial::catch_up_after_burst() {
     spdlog::info("** due {},{}", (world().now() - stopwatch.origin) / kTickLength - from, line);
   }
   cluster_.on_step = nullptr;
+  const auto computing =
+      std::ranges::count_if(last_ticks, [&](const auto& copy) { return copy.second >= end; });
   world()[slow].speed = scenario_.speed;
+  world().network().wires.bulk_per_kilobyte = 0;
   cluster_.start(lost);
   stop_and_finish();
 
@@ -155,6 +160,14 @@ void Trial::catch_up_after_burst() {
   const std::string title = fmt::format("{} modules, {}", modules, trouble);
   cluster_.tally().times[title + ": worst lateness"].push_back(worst);
   cluster_.tally().times[title + ": until on time"].push_back((on_time - to) * kTickLength);
+  cluster_.tally().counts[title + ": further copies"] += std::ssize(last_ticks) - 2 * std::int64_t{modules};
+  const InputLog& log = cluster_.history().log();
+  for (NodeId node = 0; node < cluster_.nodes(); ++node) {
+    require((node == slow && has_slow_node) || !log.mentions(fmt::format("n{} failed: too slow", node)),
+            "{}: n{} was called too slow, and never was", trouble, node);
+  }
+  require(trouble != "sound" || (computing == 2 * std::int64_t{modules} && !log.mentions("moves from")),
+          "a burst on sound machines left the placement changed");
 }
 
 }  // namespace myelin::sim

@@ -35,6 +35,8 @@ void Trial::follow_drift() {
         step.tick < from ? kCalmSteps : steps_in(change, step.module, modules, step.tick - from);
     for (int more = 1; more < steps; ++more) step.finished = Machine::current()->spend_step();
     stopwatch.see(step);
+    // A reserve may help with a burst. That is no move, since both holders must still compute throughout.
+    if (change == "bursts" && cluster_.setup().options.reserves && step.node > 1) return;
     auto& spell = spells.try_emplace({step.module, step.node}, step.finished, step.finished).first->second;
     require(step.finished < spell.second + kSecond, "module {} went back to n{}", step.module, step.node);
     spell.second = step.finished;
@@ -66,7 +68,10 @@ void Trial::follow_drift() {
           change);
   require(still_computing == modules * cluster_.setup().options.copies, "{}: a hand-over never ended",
           change);
-  if (change == "bursts" || change == "wave") return require(moves == 0, "{} moved {} copies", change, moves);
+  if (change == "bursts" || change == "wave") {
+    require(!cluster_.history().log().mentions("moves from"), "{}: a module was to move", change);
+    return require(moves == 0, "{} moved {} copies", change, moves);
+  }
   require(relieved.contains(0), "{}: nothing left the busy node", change);
   require(cluster_.history().log().mentions("moves from n0"), "{}: the log does not say so", change);
   require(lateness <= 0, "{}: a tick was {} us late", change, lateness / kMicrosecond);

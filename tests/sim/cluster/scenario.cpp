@@ -168,6 +168,11 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   if (mode == Mode::kStorm) setup.plan.departures = 1 + seed / 5 % 3;
   if (mirrored) mirror_under_relays(setup);
   if (mode == Mode::kDrift) crowd_two_nodes(random, setup);
+  // The plan says that two modules fill a node. A paced run that lasts finds that they do not.
+  if (seed / 10'000'000 == 1 && mode == Mode::kStorm && setup.options.copies == 2) {
+    setup.options.auto_copies = true;
+    std::ranges::fill(setup.plan.work, 1);
+  }
   scenario.setup = std::make_shared<const Setup>(std::move(setup));
 
   if (is_timed(mode)) {

@@ -1,7 +1,7 @@
 #include "control/rebalancer.h"
 
 #include "control/repair.h"
-#include "unit/protocol/lone_node.h"
+#include "unit/control/steered_run.h"
 
 namespace myelin {
 namespace {
@@ -13,86 +13,9 @@ using Holders = std::vector<Holder>;
 
 constexpr Nanos kLongEnough = 10 * kSecond;
 
-// Both modules are on nodes 0 and 1. Nodes 2 and 3 are spares. Each has one thread.
-class RebalancerTest : public ::testing::Test, protected testing::LoneNode {
+class RebalancerTest : public testing::SteeredRun {
  protected:
-  struct Machine {
-    double slowness = 1;
-    Nanos round_trip = kMillisecond;
-    Tick lag = -8;
-    std::int64_t memory = 0;
-    HopStages stages;
-  };
-
-  explicit RebalancerTest(const std::function<void(myelin::Setup&)>& change = [](myelin::Setup&) {})
-      : LoneNode(one_pair(change)) {
-    context.progress = {.phase = Phase::kRunning, .clock = 1};
-    context.progress.end = kMaxTick;
-    context.clock.observe({1, 0}, context.now, context.now);
-    play(3 * kSecond);
-  }
-  static myelin::Setup one_pair(const std::function<void(myelin::Setup&)>& change) {
-    myelin::Setup setup = testing::example_setup();
-    setup.plan.homes = {{0, 1}, {0, 1}};
-    setup.plan.work = {0.2, 0.2};
-    change(setup);
-    return setup;
-  }
-
-  void report(NodeId node, Tick due) {
-    Machine& machine = machines[node];
-    msg::Report report{.memory = machine.memory};
-    for (ModuleId module = 0; module < work.size(); ++module) {
-      const Holder* holder = context.placement.find(module, node);
-      if (holder == nullptr || !holder->computes || machine.memory < 0) continue;
-      const auto cost = static_cast<Nanos>(work[module] * machine.slowness * kTickLength);
-      report.copies.push_back({{.module = module,
-                                .computed = due - machine.lag,
-                                .live = true,
-                                .durable = due,
-                                .held = due,
-                                .tick_cost = cost}});
-      machine.stages.round_trip.add(machine.round_trip);
-    }
-    report.usage.stages = machine.stages;
-    if (machine.memory >= 0) detector.receive(node, report);
-  }
-
-  // Acts as the leader does, and returns the reasons that it logs.
-  std::vector<std::string> play(Nanos time) {
-    std::vector<std::string> reasons;
-    run_for(time, [&] {
-      const Tick due = context.run_time() / kTickLength;
-      if (due % 25 != 0) return;
-      for (NodeId node = 0; node < machines.size(); ++node) report(node, due);
-      detector.review();
-      Rebalancing decided = rebalancer.replace_slow_nodes();
-      if (decided.place.moves.empty()) decided.place = repair_placement(context, detector);
-      if (decided.place.moves.empty()) decided = rebalancer.review();
-      for (const NodeId node : decided.still_slow) detector.find_still_slow(node);
-      reasons.insert(reasons.end(), decided.reasons.begin(), decided.reasons.end());
-      if (decided.place.moves.empty()) return;
-      ledger.apply(decided.place);
-      context.placement = ledger.placement();
-    });
-    return reasons;
-  }
-
-  std::multiset<NodeId> computing() const {
-    std::multiset<NodeId> nodes;
-    for (const Holders& holders : context.placement.holders) {
-      for (const Holder& holder : holders) {
-        if (holder.computes) nodes.insert(holder.node);
-      }
-    }
-    return nodes;
-  }
-
-  std::array<double, 2> work{0.2, 0.2};
-  std::array<Machine, 4> machines;  // one with less than no memory is silent
-  Ledger ledger{*context.run};
-  FailureDetector detector{context};
-  Rebalancer rebalancer{context, detector};
+  using SteeredRun::SteeredRun;
 };
 
 TEST_F(RebalancerTest, LastingActivityIsSpreadOnceAndStaysSpreadWhenItEnds) {

@@ -64,7 +64,7 @@ TEST_F(CopyTest, OneWithMuchToRecomputeAsksForACheckpoint) {
   context.progress.saved = 1024;
   const msg::Fetch fetch = fetch_at(1100).value_or(msg::Fetch{.checkpoint = -1});
   EXPECT_FALSE(fetch.only_if_ahead);
-  EXPECT_EQ(fetch.checkpoint, 0);
+  EXPECT_EQ(fetch.checkpoint, 1024 - 4 * kBlockTicks);
 }
 
 // As after a restart: nothing has yet vouched for the tail, so none of it can be archived and pruned.
@@ -133,7 +133,7 @@ TEST_F(CopyTest, ANewHolderAsksForNoCheckpointWhileSavingWaitsButNotForEver) {
   context.progress.saved = 1024;
   EXPECT_EQ(fetch_at(2000).value_or(msg::Fetch{}).checkpoint, kMaxTick);
   run_for(3 * kSecond, [&] { poll(2000); });
-  EXPECT_EQ(fetch_at(2000).value_or(msg::Fetch{.checkpoint = -1}).checkpoint, 0);
+  EXPECT_EQ(fetch_at(2000).value_or(msg::Fetch{.checkpoint = -1}).checkpoint, 1024 - 4 * kBlockTicks);
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ class PrecedenceTest : public ::testing::Test, protected testing::LoneNode {
     view.has_clock = true;
   }
 
-  void twin_is_at(Tick tick) { precedence.receive(0, {.reached = {{kEye, tick}, {kLeg, tick}}}, now); }
+  void twin_is_at(Tick tick) { precedence.receive(0, {.reached = {{kEye, tick}, {kLeg, 100}}}, now); }
   bool eye_follows(double load = 3, Tick paced_limit = 200) {
     const auto cost = static_cast<Nanos>(load / 2 * context.run->nodes[1].threads * kTickLength);
     precedence.poll(std::vector<Precedence::Copy>{{kEye, 100, cost}, {kLeg, 100, cost}}, paced_limit, now);
@@ -36,7 +36,7 @@ class PrecedenceTest : public ::testing::Test, protected testing::LoneNode {
 
 TEST_F(PrecedenceTest, ALateCopyOnAnOverloadedNodeFollowsOnceItsTwinHasAnswered) {
   EXPECT_FALSE(eye_follows());
-  ASSERT_THAT(datagrams, ElementsAre(Pair(0, ::testing::_)));
+  ASSERT_THAT(datagrams, ElementsAre(Pair(0, ::testing::_), Pair(2, ::testing::_)));
   EXPECT_TRUE(std::get<msg::Frames>(datagrams[0].second).asks_how_far);
   twin_is_at(100);
   EXPECT_TRUE(eye_follows());
@@ -62,6 +62,27 @@ TEST_F(PrecedenceTest, NobodyFollowsATwinThatIsBehindOrSilent) {
   EXPECT_TRUE(eye_follows());
   now += 21 * kMillisecond;
   EXPECT_FALSE(eye_follows());
+}
+
+TEST_F(PrecedenceTest, TheLeadGoesToATwinThatHasOvertakenItAndComesBack) {
+  const std::vector<Precedence::Copy> copies{{kEye, 100, 2 * kTickLength}, {kLeg, 100, 2 * kTickLength}};
+  precedence.receive(0, {.reached = {{kEye, 110}, {kLeg, 103}}}, now);
+  precedence.poll(copies, 200, now);
+  EXPECT_EQ(precedence.turn(kLeg), 1);
+  EXPECT_EQ(precedence.turn(kEye), 2);
+  precedence.receive(0, {.reached = {{kLeg, 104}}}, now);
+  precedence.poll(std::vector{copies[0], {kLeg, 104, 2 * kTickLength}}, 200, now);
+  EXPECT_EQ(precedence.turn(kLeg), 0);
+}
+
+TEST_F(PrecedenceTest, ACopyThatIsLeftInABurstWaitsForACheckpointButNotForEver) {
+  const std::vector<Precedence::Copy> copies{{kEye, 100, 20 * kTickLength}, {kLeg, 200, kTickLength}};
+  for (const bool skips : {true, false}) {
+    twin_is_at(200);
+    precedence.poll(copies, 900, now);
+    EXPECT_EQ(precedence.turn(kEye), skips ? Precedence::kSkips : 1);
+    now += 300 * kMillisecond;
+  }
 }
 
 TEST_F(PrecedenceTest, AnAnswerNamesOnlyTheModulesThatBothHoldAndAsksForNone) {

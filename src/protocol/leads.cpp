@@ -1,0 +1,127 @@
+#include "protocol/leads.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+namespace myelin {
+namespace {
+
+std::vector<ModuleId> heaviest_first(const std::vector<double>& work) {
+  std::vector<ModuleId> order(work.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater(),
+                           [&](ModuleId module) { return std::fmax(work[module], 0); });
+  return order;
+}
+
+}  // namespace
+
+std::vector<NodeId> leading_holders(const Setup& setup, const Placement& placement) {
+  // The tick path's setup lacks the nodes that have joined since.
+  const auto power_of = [&](NodeId node) {
+    return setup.nodes[node < setup.nodes.size() ? node : 0].power();
+  };
+  std::vector<NodeId> leaders(placement.holders.size());
+  std::map<NodeId, double> led;
+  for (const ModuleId module : heaviest_first(setup.plan.work)) {
+    const double work = std::fmax(setup.plan.work[module], 0);
+    const auto load_with_it = [&](const Holder& holder) {
+      return std::pair(!holder.computes, (led[holder.node] + work) / power_of(holder.node));
+    };
+    leaders[module] = std::ranges::min(std::span(placement.holders[module]).first(2), {}, load_with_it).node;
+    led[leaders[module]] += work;
+  }
+  for (const auto& [module, node] : placement.leaders) {
+    if (const Holder* holder = placement.find(module, node); holder != nullptr && holder->computes)
+      leaders[module] = node;
+  }
+  return leaders;
+}
+
+LeadBalance::LeadBalance(std::vector<double> work, std::vector<double> load_of_thread,
+                         std::vector<NodeId> leaders)
+    : work_(std::move(work)),
+      load_of_thread_(std::move(load_of_thread)),
+      leaders_(std::move(leaders)),
+      loads_(load_of_thread_.size()) {
+  for (ModuleId module = 0; const NodeId node : leaders_)
+    loads_[node] += work_[module++] * load_of_thread_[node];
+}
+
+double LeadBalance::pace_with_changes() const {
+  constexpr double kCostOfChange = 0.5;
+  double changed = 0;
+  for (ModuleId module = 0; module < work_.size(); ++module)
+    changed += leaders_[module] != first_leaders_[module] ? work_[module] : 0;
+  return changed > 0 ? pace() * (1 + kCostOfChange * changed / std::reduce(work_.begin(), work_.end()))
+                     : pace();
+}
+
+void LeadBalance::move(ModuleId module, NodeId to) {
+  const NodeId from = std::exchange(leaders_[module], to);
+  loads_[from] -= work_[module] * load_of_thread_[from];
+  loads_[to] += work_[module] * load_of_thread_[to];
+}
+
+// An augmenting path: the node that takes a module may have to hand one of its own on.
+// NOLINTNEXTLINE(misc-no-recursion): each node is tried once.
+bool LeadBalance::relieve(NodeId node, double limit, const Candidates& candidates, std::vector<bool>& tried) {
+  tried[node] = true;
+  std::vector<std::tuple<double, ModuleId, NodeId>> moves;
+  for (ModuleId module = 0; module < leaders_.size(); ++module) {
+    if (leaders_[module] != node || loads_[node] - work_[module] * load_of_thread_[node] > limit) continue;
+    for (const NodeId to : candidates[module])
+      moves.emplace_back(loads_[to] + work_[module] * load_of_thread_[to], module, to);
+  }
+  std::ranges::sort(moves);
+  for (const auto& [load, module, to] : moves) {
+    if (tried[to]) continue;
+    move(module, to);
+    if (load <= limit || relieve(to, limit, candidates, tried)) return true;
+    move(module, node);
+  }
+  return false;
+}
+
+void LeadBalance::spread(const Candidates& candidates) {
+  constexpr double kLess = 0.99;
+  LeadBalance trial = *this;
+  for (std::size_t round = 0; round < 2 * leaders_.size(); ++round) {
+    const auto busiest = static_cast<NodeId>(std::ranges::max_element(trial.loads_) - trial.loads_.begin());
+    std::vector<bool> tried(loads_.size());
+    if (!trial.relieve(busiest, kLess * trial.pace(), candidates, tried)) return;
+    if (trial.pace_with_changes() < pace_with_changes()) *this = trial;
+  }
+}
+
+void store_where_full(const Setup& setup, const std::vector<double>& work,
+                      const std::vector<double>& load_of_thread, Placement& placement) {
+  std::vector<double> loads(load_of_thread.size());
+  std::vector<int> copies(loads.size());
+  LeadBalance::Candidates computing(work.size());
+  for (ModuleId module = 0; module < work.size(); ++module) {
+    for (const Holder& holder : std::span(placement.holders[module]).first(2)) {
+      if (!holder.computes) continue;
+      computing[module].push_back(holder.node);
+      loads[holder.node] += work[module] * load_of_thread[holder.node];
+      ++copies[holder.node];
+    }
+  }
+  if (std::ranges::max(loads) <= kFullLoad) return;
+  LeadBalance balance(work, load_of_thread, leading_holders(setup, placement));
+  balance.spread(computing);
+  for (const ModuleId module : heaviest_first(work)) {
+    std::vector<Holder>& holders = placement.holders[module];
+    if (computing[module].size() < 2 || holders.size() > 2) continue;
+    Holder& second = holders[holders[0].node == balance.leaders()[module] ? 1 : 0];
+    // A copy that has its node to itself holds nothing up.
+    if (loads[second.node] <= kFullLoad || copies[second.node] == 1) continue;
+    loads[second.node] -= work[module] * load_of_thread[second.node];
+    --copies[second.node];
+    second = {.node = second.node, .stores_only = true};
+  }
+}
+
+}  // namespace myelin

@@ -1,0 +1,116 @@
+#include "unit/control/steered_run.h"
+
+namespace myelin {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+class LateRunTest : public testing::SteeredRun {
+ protected:
+  explicit LateRunTest(const std::function<void(myelin::Setup&)>& change = [](myelin::Setup&) {})
+      : SteeredRun(change) {}
+
+  void set_lag(Tick lag) {
+    for (Machine& machine : machines) machine.lag = lag;
+  }
+};
+
+TEST_F(LateRunTest, TheFasterTwinLeadsUntilTheBurstIsOver) {
+  work = {4, 4};
+  set_lag(200);
+  machines[1].slowness = 5;
+  play(200 * kMillisecond);
+  EXPECT_THAT(leading_holders(*context.run, context.placement), ElementsAre(0, 0));
+  work = {0.05, 0.05};
+  set_lag(-8);
+  play(2 * kSecond);
+  EXPECT_THAT(context.placement.leaders, IsEmpty());
+}
+
+TEST_F(LateRunTest, ASlowNodeIsReplacedWhileItsTwinIsLateToo) {
+  set_lag(500);
+  machines[1].slowness = 5;
+  machines[1].lag = 700;
+  EXPECT_THAT(play(3 * kSecond), Contains(HasSubstr("from n1 to n3: that node is too slow")));
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 3, 3));
+}
+
+TEST_F(LateRunTest, ANodeThatOnlyFollowsIsNotBlamed) {
+  work = {4, 4};
+  set_lag(500);
+  machines[1].lag = 900;
+  play(5 * kSecond);
+  EXPECT_FALSE(detector.ever_slow(1));
+}
+
+class LateRunWithReservesTest : public LateRunTest {
+ protected:
+  LateRunWithReservesTest() : LateRunTest([](myelin::Setup& setup) { setup.options.reserves = true; }) {}
+};
+
+TEST_F(LateRunWithReservesTest, AReserveSharesTheBurstOfATwinThatIsLeftAloneAndGoesAfterIt) {
+  work = {4, 4};
+  set_lag(200);
+  machines[1].memory = -1;
+  EXPECT_THAT(play(300 * kMillisecond), Contains(HasSubstr("helps with")));
+  EXPECT_GT(computing().count(2) + computing().count(3), 0);
+  work = {0.2, 0.2};
+  set_lag(-8);
+  machines[1].memory = 0;
+  play(3 * kSecond);
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
+}
+
+TEST_F(LateRunWithReservesTest, NothingChangesWhereNothingWouldBeGained) {
+  const std::int64_t version = context.placement.version;
+  for (int round = 0; round < 20; ++round) {
+    set_lag(round % 3 == 0 ? -8 : 100);
+    work.fill(round % 3 == 1 ? 4 : 0.2);
+    machines[0].slowness = round % 2 == 0 ? 0.8 : 1.1;
+    EXPECT_THAT(play(500 * kMillisecond), IsEmpty());
+  }
+  EXPECT_EQ(context.placement.version, version);
+}
+
+class AutomaticCopiesTest : public LateRunTest {
+ protected:
+  AutomaticCopiesTest()
+      : LateRunTest([](myelin::Setup& setup) { setup.options.auto_copies = setup.options.stay = true; }) {}
+
+  void fill_both_machines() {
+    work = {0.7, 0.7};
+    EXPECT_THAT(play(5 * kSecond), ElementsAre(HasSubstr("only stores"), HasSubstr("only stores")));
+    EXPECT_THAT(computing(), ElementsAre(0, 1));
+  }
+};
+
+TEST_F(AutomaticCopiesTest, SecondCopiesStoreWhileTheMachinesAreFullAndComputeAgainOnceThereIsRoom) {
+  fill_both_machines();
+  work = {0.38, 0.38};
+  EXPECT_THAT(play(100 * kSecond), IsEmpty());
+  work = {0.2, 0.2};
+  EXPECT_THAT(play(20 * kSecond), ElementsAre(HasSubstr("again"), HasSubstr("again")));
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
+}
+
+TEST_F(AutomaticCopiesTest, ABurstStopsNoCopy) {
+  for (int round = 0; round < 5; ++round) {
+    work = {4, 4};
+    EXPECT_THAT(play(700 * kMillisecond), IsEmpty());
+    work = {0.2, 0.2};
+    EXPECT_THAT(play(4 * kSecond), IsEmpty());
+  }
+}
+
+TEST_F(AutomaticCopiesTest, AStoringCopyComputesOnceItsTwinHasFailed) {
+  fill_both_machines();
+  machines[0].memory = -1;
+  play(kSecond);
+  EXPECT_EQ(computing().count(1), 2);
+}
+
+}  // namespace
+}  // namespace myelin
