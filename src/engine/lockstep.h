@@ -24,18 +24,27 @@ class Lockstep {
       intakes_[module].links.resize(wiring_.modules[module].incoming.size());
       intakes_[module].samples.resize(wiring_.modules[module].sensors.size());
     });
-    for (LinkId link = 0; link < sent_.size(); ++link) sent_[link].resize(wiring_.links[link].reach + 1);
+    for (const Link& link : wiring_.links) stride_ = std::min(stride_, link.reach);
+    for (LinkId link = 0; link < sent_.size(); ++link)
+      sent_[link].resize(wiring_.links[link].reach + stride_);
   }
 
-  void step() {
-    across_.for_each(engines_.size(), [this](std::size_t module) {
-      receive(module);
-      engines_[module]->step(intakes_[module], outputs_[module], within_);
-      for (std::vector<float>& sample : intakes_[module].samples) sample.clear();
-      send(module);
+  void step() { step({&outputs_, 1}); }
+
+  // Up to stride() ticks, whose outputs go there and not to outputs(). Each module does them in a row, while
+  // it is in cache.
+  void step(std::span<std::vector<TickOutput>> ticks) {
+    across_.for_each(engines_.size(), [&](std::size_t module) {
+      for (Tick tick = tick_; std::vector<TickOutput> & outputs : ticks) {
+        receive(module, tick);
+        engines_[module]->step(intakes_[module], outputs[module], within_);
+        for (std::vector<float>& sample : intakes_[module].samples) sample.clear();
+        send(module, tick++, outputs[module].fired);
+      }
     });
-    ++tick_;
+    tick_ += std::ssize(ticks);
   }
+  Tick stride() const { return stride_; }
 
   std::vector<Digest> digests() {
     std::vector<Digest> digests(engines_.size());
@@ -54,24 +63,23 @@ class Lockstep {
   std::vector<std::vector<float>>& samples(ModuleId module) { return intakes_[module].samples; }
 
  private:
-  // A ring with one place more than the reach, so that sender and receiver never meet.
+  // A ring with a stride more than the reach, so that sender and receiver never meet.
   std::vector<NeuronId>& spikes(LinkId link, Tick sent) {
     return sent_[link][(sent + sent_[link].size()) % sent_[link].size()];
   }
 
-  void receive(ModuleId module) {
+  void receive(ModuleId module, Tick tick) {
     LinkSpikes* next = intakes_[module].links.data();
     for (const LinkId link : wiring_.modules[module].incoming) {
-      next->sent = tick_ - wiring_.links[link].reach;
+      next->sent = tick - wiring_.links[link].reach;
       next->neurons = spikes(link, next->sent);
       ++next;
     }
   }
 
-  void send(ModuleId module) {
-    const std::vector<NeuronId>& fired = outputs_[module].fired;
+  void send(ModuleId module, Tick tick, const std::vector<NeuronId>& fired) {
     for (const LinkId link : wiring_.modules[module].outgoing) {
-      std::vector<NeuronId>& crossing = spikes(link, tick_);
+      std::vector<NeuronId>& crossing = spikes(link, tick);
       crossing.clear();
       for (const NeuronRange& senders : wiring_.links[link].senders) {
         const NeuronRange theirs = spike_range(senders, wiring_.links[link].source_steps);
@@ -89,6 +97,7 @@ class Lockstep {
   std::vector<TickOutput> outputs_;
   std::vector<std::vector<std::vector<NeuronId>>> sent_;
   Tick tick_;
+  Tick stride_ = 4;
 };
 
 }  // namespace myelin

@@ -94,6 +94,13 @@ double Arrangement::sent_per_tick(NodeId node) const {
   return static_cast<double>(total) * problem_.copies / kPeriod;
 }
 
+double Arrangement::traffic_saved(NodeId node) const {
+  double senders = 0;
+  for (const std::uint32_t node_pair : std::span(node_pair_of_).subspan(node * work_.size(), work_.size()))
+    senders += std::max(0.0, node_pairs_[node_pair].senders(0) - 1);
+  return 2 * senders * problem_.options.departures / kTimetableTicks;
+}
+
 bool Arrangement::sends(NodeId from, NodeId to) const {
   return node_pairs_[node_pair_of_[from * work_.size() + to]].batches != 0;
 }
@@ -159,16 +166,19 @@ void Arrangement::count_link(LinkId id, int sign) {
   }
 }
 
+// There are about as many as targets.
+double Arrangement::NodePair::senders(int batch) const {
+  return std::min(std::sqrt(links[batch]), kMostSenders);
+}
+
 // Modules are not in step, and the first whose batch is full takes the others' frames along. So k senders
-// shorten the time between messages by 1 - 1/k of a tick. There are about as many senders as targets.
-// Those with a timetable wait for each other.
+// shorten the time between messages by 1 - 1/k of a tick. Those with a timetable wait for each other.
 std::int32_t Arrangement::NodePair::fresh_rate(Tick departures) const {
   const auto timetabled =
       static_cast<std::int32_t>(links[0] > 0 ? kPeriod / kTimetableTicks * departures : 0);
   if (batches <= 1) return timetabled;
   const int batch = 1 + std::countr_zero(batches >> 1U);
-  const double senders = std::min(std::sqrt(links[batch]), kMostSenders);
-  return std::max(timetabled, static_cast<std::int32_t>(kPeriod / (batch - 1 + 1 / senders)));
+  return std::max(timetabled, static_cast<std::int32_t>(kPeriod / (batch - 1 + 1 / senders(batch))));
 }
 
 Arrangement::NodePair& Arrangement::open_pair(NodeId from, NodeId to) {

@@ -41,6 +41,8 @@ class Arrangement {
   double extra_ms(NodeId from, NodeId to) const { return extra_ms_[from] + extra_ms_[to]; }
   // To both copies of its targets.
   double sent_per_tick(NodeId node) const;
+  // What departures would add to its traffic if each of their modules sent by itself.
+  double traffic_saved(NodeId node) const;
   bool sends(NodeId from, NodeId to) const;
   // The copy of a link's source that times a copy of its target: one on its node, or else its own side's. The
   // other is heard too, but a failure may leave only this one.
@@ -54,6 +56,7 @@ class Arrangement {
   struct NodePair {
     std::array<std::int32_t, kLongestBatch + 1> links{};  // by batch, and first those with a timetable
     std::uint64_t batches = 0;                            // a bit for each that has links
+    double senders(int batch) const;
     std::int32_t fresh_rate(Tick departures) const;
     std::int32_t rate = 0;
   };

@@ -40,6 +40,7 @@ constexpr double kMemberWaitMs = 2;          // for a sample, on a machine whose
 constexpr double kAsQuick = 1.05;            // a run that is behind sends more messages than are counted
 constexpr double kAsLate = 1.25;             // but one that is so only in its peaks needs its nodes for them
 constexpr double kWorthMoreMessages = 0.01;  // a gain in the pace
+constexpr double kWorthWaiting = 7;          // messages a tick at a node, or 0.3 ms of queueing
 constexpr std::size_t kFewestPairsForSpare = 5;
 constexpr std::size_t kMostFullerDrafts = 5;
 constexpr std::size_t kQuicklyPlaced = 16;  // modules
@@ -77,6 +78,17 @@ Problem with_best_timetable(Problem problem, const std::vector<Pair>& homes) {
   problem.options.departures = 1;
   while (paces[problem.options.departures - 1] > enough) ++problem.options.departures;
   return problem;
+}
+
+// Waiting for another module's inputs joins a node's loops into one, which is slower. It pays only on a real
+// network, if it saves enough messages to keep that calm. See journal/timetables.md.
+bool is_crowded(const Arrangement& arrangement) {
+  const std::vector<NodeId> holders = nodes_in(arrangement.homes());
+  double excess = 0;
+  for (const NodeId node : holders) {
+    if (!arrangement.residents(node).empty()) excess += arrangement.traffic_saved(node) - kWorthWaiting;
+  }
+  return usual_conditions(arrangement.problem().nodes) && excess > 0;
 }
 
 class Planner {
@@ -427,7 +439,9 @@ Plan plan_placement(const Model& model, const Wiring& wiring, const Costs& costs
       copies == 1 ? planner.spread_second_holders(planner.homes()) : planner.homes();
   for (const Pair& pair : homes) plan.homes.push_back({pair[0], pair[1]});
   plan.departures = with_best_timetable(problem, homes).options.departures;
-  plan.members = choose_members(nodes, Arrangement(problem, homes, nodes_in(homes)));
+  const Arrangement arrangement(problem, homes, nodes_in(homes));
+  plan.crowded = is_crowded(arrangement);
+  plan.members = choose_members(nodes, arrangement);
   return plan;
 }
 

@@ -55,8 +55,9 @@ struct Plan {
   std::vector<double> bytes;     // by module: of a computing copy. Empty in a run of store format 1
   double one_way_ms = 0;         // between two usual nodes, which decides the links' batches
   std::uint32_t departures = 3;  // in every three ticks, of the links that are sent by a timetable
+  bool crowded = false;          // with messages, so a departure waits even for a module that lacks inputs
   static constexpr std::size_t kFixedFields = 5;
-  MYELIN_FIELDS(homes, work, members, bytes, one_way_ms, departures)
+  MYELIN_FIELDS(homes, work, members, bytes, one_way_ms, departures, crowded)
 };
 
 }  // namespace myelin

@@ -74,7 +74,8 @@ void FrameSender::send_or_hold(const Sharing& sharing, const Audience::Subscribe
 
 bool FrameSender::ends_round(const Audience& audience, Tick end) const {
   const auto is_done = [&](ModuleId module) {
-    return context_.projected[module].to() >= end || audience.sharing->bound_for[module] < end;
+    const Tick to = context_.projected[module].to();
+    return to >= end || to < 0;  // or it is not computed here
   };
   return std::ranges::all_of(std::views::keys(audience.of_module) | std::views::reverse, is_done) &&
          audience.sharing->round_end.compare_exchange_strong(end, 0);

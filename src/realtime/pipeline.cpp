@@ -7,8 +7,8 @@ namespace {
 
 using Kind = Task::Kind;
 
-// A task's rank is in half ticks. Other machines wait for those that send, so they go a tick ahead.
-constexpr std::int64_t kSendersLead = 2;
+// A task's rank is in half ticks. Other machines wait for those that send, so they go before all others.
+constexpr std::int64_t kSendersLead = 7;
 // A thread would rather go on with neurons that it has in cache, unless others are far behind.
 constexpr std::int64_t kLoyalty = 3;
 // A module that is most of its node's work has to keep the threads busy by itself. So its tick opens before

@@ -62,6 +62,8 @@ class Pipeline {
   // The next to be opened.
   Tick tick() const { return front_.tick(); }
   Nanos tick_cost() const { return timekeeper_.cost(); }
+  // It has its inputs at least this far, as of the last offer.
+  Tick input_until() const { return input_until_; }
   // The causal gate: the first tick from `tick` on for which the feed has not said what it sent.
   Tick known_until(FeedId feed, Tick tick) const;
 

@@ -76,9 +76,11 @@ Tick Scheduler::ticks_at_a_time() const {
     all += pipeline->tick_cost();
   }
   const Nanos lead = context_->run->options.lead;
-  const bool rounds_are_short =
-      2 * all < std::ssize(agenda_.pipelines) * kShortTask &&
-      kTimetableTicks * all < context_->run->nodes[context_->self].threads * kTickLength;
+  // A round and its messages must end before the next. The margin keeps a node near the limit from changing
+  // to and fro.
+  const Nanos most = std::min<Nanos>(std::ssize(agenda_.pipelines) * kShortTask,
+                                     context_->run->nodes[context_->self].threads * kTickLength);
+  const bool rounds_are_short = 10 * all < (step_ == kTimetableTicks ? 7 : 4) * most;
   if (lead >= kDefaultLead && rounds_are_short) return kTimetableTicks;
   return lead >= 4 * kTickLength && 2 * dearest < kShortTask ? 2 : 1;
 }
@@ -107,17 +109,17 @@ Nanos Scheduler::poll_runners(Tick limit) {
 
 Nanos Scheduler::poll() {
   read_clock();
-  const Tick step = ticks_at_a_time();
-  const auto [limit, gate_moves_at] = Pacer(context_->run->options, agenda_.view).gate(now_, step);
+  step_ = ticks_at_a_time();
+  const auto [limit, gate_moves_at] = Pacer(context_->run->options, agenda_.view).gate(now_, step_);
   const Nanos look_again = poll_runners(limit);
-  outlets_.expect(agenda_.pipelines, step == kTimetableTicks && gate_moves_at != kNever ? limit : 0, now_);
   const std::shared_ptr<const Audience>& audience = outlets_.audience();
   if (std::exchange(agenda_changed_, false) || audience != agenda_.audience) {
     agenda_.audience = audience;
     context_->publish(agenda_);
   }
-  if (const unsigned threads = survey(agenda_, UINT_MAX, now_).threads_wanted())
-    context_->host->wake(threads);
+  const unsigned threads = survey(agenda_, UINT_MAX, now_).threads_wanted();
+  outlets_.expect(agenda_.pipelines, step_ == kTimetableTicks && gate_moves_at != kNever ? limit : 0, now_);
+  if (threads > 0) context_->host->wake(threads);
   const Nanos wake = outlets_.poll(now_, std::min({gate_moves_at, look_again, inlets_.poll()}));
   context_->expect_poll(std::max(wake, now_));
   return wake;

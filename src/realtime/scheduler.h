@@ -39,6 +39,7 @@ class Scheduler final : public TickActor {
   Agenda agenda_;
   bool agenda_changed_ = true;
   Nanos now_ = 0;
+  Tick step_ = 1;  // of the pacer's gate
   Inlets inlets_{*context_, agenda_.view, now_};
   Outlets outlets_{*context_, agenda_.view};
   Precedence precedence_{*context_, agenda_.view};

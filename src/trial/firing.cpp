@@ -117,13 +117,17 @@ Firing observe_firing(const Model& model, const Segments& segments, Parallel& pa
   Observer observer(segments, small);
   const auto began = std::chrono::steady_clock::now();
   const auto spent = [&] { return std::chrono::steady_clock::now() - began; };
+  // The modules of a smaller model stay in cache anyway.
+  std::vector outputs(scale < kFarSmaller && model.modules.size() > 1 ? run.stride() : 1, run.outputs());
+  std::size_t seen = 0;
   for (const Window& window : windows) {
     for (Tick tick = window.first; tick < window.first + window.ticks; ++tick) {
       if (observer.has_begun() && spent() >= longest) return std::move(observer).finish();
-      run.step();
+      const std::size_t slot = seen++ % outputs.size();
+      if (slot == 0) run.step(outputs);
       // With too little time to let the start die away, the start is what there is to go by.
       const double weight = window.weight == 0 && 2 * spent() >= longest ? 1 : window.weight;
-      if (weight > 0) observer.count(run.outputs(), tick, weight);
+      if (weight > 0) observer.count(outputs[slot], tick, weight);
       tell(std::min(1.0, static_cast<double>(run.tick()) / static_cast<double>(ticks)));
     }
   }

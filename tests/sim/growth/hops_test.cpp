@@ -36,6 +36,7 @@ std::shared_ptr<const Setup> tight_setup(std::uint32_t departures, std::optional
   setup.plan.work.assign(11, 0.1);
   setup.plan.members = {6, 7, 8};
   setup.plan.departures = departures;
+  setup.plan.crowded = true;
   return std::make_shared<Setup>(std::move(setup));
 }
 
