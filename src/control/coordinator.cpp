@@ -175,7 +175,7 @@ void Coordinator::watch_seats() {
   seats_.see_members(log_.members(), context_.now);
   const bool sensing =
       context_.run->options.paced && !context_.run->model.sensors.empty() && context_.running();
-  if (!leads() || !sensing) return seats_.forget_votes();
+  if (!leads() || !sensing) return seats_.suspend();
   for (const NodeId member : log_.members()) {
     if (member != context_.self)
       seats_.see_vote(member, log_.synced_by(member), ledger_.progress().entries, context_.now);

@@ -22,14 +22,14 @@ constexpr Nanos kLongestSeatRest = 3600 * kSecond;
 void SeatWatch::see_members(const std::vector<NodeId>& members, Nanos now) {
   if (members == members_) return;
   seated_.insert(members.begin(), members.end());
-  forget_votes();
+  followers_.clear();
   if (std::exchange(members_, members).empty()) return;
   rest_ = std::clamp(2 * rest_, kFirstSeatRest, kLongestSeatRest);
   rests_until_ = now + rest_;
 }
 
 void SeatWatch::see_vote(NodeId follower, std::int64_t synced, std::int64_t committed, Nanos now) {
-  if (period_ends_ == kNever) period_ends_ = now + kSeatPeriod;
+  watched_ += now - std::min(std::exchange(seen_at_, now), now);
   Follower& seen = followers_[follower];
   if (std::exchange(seen.synced, synced) != synced &&
       std::exchange(seen.behind_since, kNever) < now - kSeatStall)
@@ -37,9 +37,9 @@ void SeatWatch::see_vote(NodeId follower, std::int64_t synced, std::int64_t comm
   if (synced < committed) seen.behind_since = std::min(seen.behind_since, now);
 }
 
-void SeatWatch::forget_votes() {
-  followers_.clear();
-  period_ends_ = kNever;
+void SeatWatch::suspend() {
+  for (auto& [node, follower] : followers_) follower.behind_since = kNever;
+  seen_at_ = kNever;
 }
 
 void SeatWatch::end_period() {
@@ -50,11 +50,11 @@ void SeatWatch::end_period() {
     const bool bad = own >= std::max(kStallsInABadPeriod, kTimesTheOtherFollower * (all - own));
     follower.bad_periods = bad ? follower.bad_periods + 1 : 0;
   }
-  period_ends_ = kNever;
+  watched_ = 0;
 }
 
 NodeId SeatWatch::stalling(Nanos now) {
-  if (now >= period_ends_) end_period();
+  if (watched_ >= kSeatPeriod) end_period();
   for (const auto& [node, follower] : followers_) {
     if (follower.bad_periods >= kBadPeriodsInARow && now >= rests_until_) return node;
   }

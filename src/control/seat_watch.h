@@ -15,8 +15,8 @@ class SeatWatch {
   void see_members(const std::vector<NodeId>& members, Nanos now);
   // For the leader of a run with live sensors, in every poll.
   void see_vote(NodeId follower, std::int64_t synced, std::int64_t committed, Nanos now);
-  // For anyone else.
-  void forget_votes();
+  // For anyone else. What it has seen is kept, since on noisy machines nobody leads for long.
+  void suspend();
 
   // The follower whose seat should move, or kNoNode.
   NodeId stalling(Nanos now);
@@ -35,8 +35,9 @@ class SeatWatch {
   std::vector<NodeId> members_;
   std::set<NodeId> seated_;
   std::map<NodeId, Follower> followers_;
-  Nanos period_ends_ = kNever;
-  Nanos rest_ = 0;  // after the last change of members
+  Nanos seen_at_ = kNever;
+  Nanos watched_ = 0;  // of this period
+  Nanos rest_ = 0;     // after the last change of members
   Nanos rests_until_ = INT64_MIN;
 };
 

@@ -44,5 +44,14 @@ TEST_F(SeatWatchTest, LeavesSeatsAloneForDistanceForCommonNoiseAndForABriefSpell
   EXPECT_EQ(watch_for(20 * kSecond, {}), kNoNode);
 }
 
+TEST_F(SeatWatchTest, AddsUpWhatItSawInShortSpellsOfLeading) {
+  for (int spell = 0; spell < 8; ++spell) {
+    EXPECT_EQ(watch_for(kSecond, {2}), kNoNode);
+    watch.suspend();
+    now += 5 * kSecond;
+  }
+  EXPECT_EQ(watch_for(2 * kSecond, {2}), 2);
+}
+
 }  // namespace
 }  // namespace myelin
