@@ -243,11 +243,13 @@ struct Adaptive {
     // A second spike waits at the peak for the next step.
     const Floats next = hn::IfThenElse(rise.growth >= splat(1), peak, hn::Min(risen, peak));
     const Mask fires = hn::AndNot(n.fired, next >= peak);
-    n.moving = hn::IfThenElse(hn::And(n.fired, refractory), reset, next);
-    if (HWY_LIKELY(hn::AllFalse(kFloat, fires))) return;
-
     n.fired = hn::Or(n.fired, fires);
-    n.adaptation += hn::IfThenElseZero(fires, term(Term::kJump));
+    n.moving = hn::IfThenElse(fires, hn::Min(reset, peak),
+                              hn::IfThenElse(hn::And(n.fired, refractory), reset, next));
+    n.adaptation = hn::IfThenElse(fires, n.adaptation + term(Term::kJump), n.adaptation);
+    // The first test is the same for most populations throughout, and spares them the second's wrong guesses.
+    if (hn::AllTrue(kFloat, refractory) || hn::AllFalse(kFloat, fires)) return;
+
     // A cell that is not refractory goes on from its reset for what is left of the substep.
     const Floats speed = hn::Max(hn::Max(rise.size / hn::Max(peak - v, splat(1e-6F)), rise.growth), splat(1));
     const Floats left = hn::IfThenZeroElse(refractory, splat(1) - splat(1) / speed) * term(Term::kGain);
