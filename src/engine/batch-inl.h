@@ -86,13 +86,13 @@ inline HWY_NOINLINE std::size_t fill_shuffled(const Subrows& subrows, Cursor& cu
   RedrawnSupply supply(subrows);
   Permuter permuter(width);
   std::array<std::uint32_t, kKeysAtOnce> found;
-  alignas(64) std::array<Shuffle::Keys, kKeysAtOnce> keys;
+  Permuter::Keys keys;
   const std::uint32_t rows = subrows.rows.size();
   std::uint32_t done = cursor.done;
   std::size_t filled = 0;
   for (std::uint32_t first = cursor.index; first < rows; first += kKeysAtOnce) {
     const std::size_t count =
-        draw_keys(subrows, {first, std::min(first + kKeysAtOnce, rows)}, found.data(), keys.data());
+        permuter.draw_keys(subrows, {first, std::min(first + kKeysAtOnce, rows)}, found.data(), keys);
     for (std::size_t each = 0; each < count; ++each, done = 0) {
       const NeuronRange places = bundle.shuffle.places(supply.size(found[each]));
       for (; done < places.size(); done += Shuffle::kPlacesAtOnce) {
@@ -103,7 +103,7 @@ inline HWY_NOINLINE std::size_t fill_shuffled(const Subrows& subrows, Cursor& cu
         const NeuronRange piece = {places.first + done,
                                    std::min(places.first + done + Shuffle::kPlacesAtOnce, places.last)};
         std::uint16_t* const targets = batch.targets + filled;
-        const std::uint32_t size = permuter.append(keys[each], piece, usual_places, targets) - targets;
+        const std::uint32_t size = permuter.append(keys, each, piece, usual_places, targets) - targets;
         if (needs_words) supply.write(found[each], done, size, std::max(size, usual_words), batch, filled);
         filled += size;
       }

@@ -13,12 +13,15 @@ namespace {
 constexpr std::uint32_t kWidestStrip = 65'536;          // so that a stored target takes two bytes
 constexpr std::uint32_t kWidestRedrawnStrip = 262'144;  // so that the sums fit the second-level cache
 constexpr double kWorthwhileSubrow = 16;   // below this, finding a subrow costs more than the cache saves
+constexpr double kLongSubrow = 96;         // from here on, halves of it cost about as much
 constexpr double kLeastSubrow = 1.5;       // below this, queuing is faster
 constexpr double kMostQueuedDegree = 256;  // above this, queues would take far more memory than the table
 constexpr double kMostParts = 32;
 // Unless a banded bundle's fullest subrows have this many, its synapses wait faster one by one.
 constexpr double kLeastBandedSubrow = 2;
 constexpr std::uint32_t kFewBands = 32;  // a table for so many is small, however few synapses it counts
+
+bool has_few_targets(const Bundle& bundle) { return bundle.sources.size() / 8 >= bundle.targets.size(); }
 
 // Widens the strips until subrows are worth finding, if they can be. Returns a subrow's mean size.
 double choose_strips(Bundle& bundle, const SlotLayout& layout, double degree,
@@ -35,6 +38,12 @@ double choose_strips(Bundle& bundle, const SlotLayout& layout, double degree,
     bundle.strip_bands *= 2;
     bundle.strip_width *= 2;
   }
+  // A few cells can be most of a module's work, which parts share strip by strip unless it can be narrowed.
+  const bool divides =
+      bundle.converges || (bundle.is_shuffled() && has_few_targets(bundle) && layout.module().steps == 1 &&
+                           bundle.targets.size() <= layout.band_width());
+  while (divides && bundle.strip_width > layout.band_width() / kLanes && subrow() >= kLongSubrow)
+    bundle.strip_width /= 2;
   bundle.first_strip = bundle.targets.first / bundle.strip_width;
   bundle.strips = bundle.all_strips();
   bundle.usual_subrow = usual_size(subrow());
@@ -93,13 +102,12 @@ std::vector<Subset> subsets_of_list(const Projection& projection, const SynapseL
 
 // Whether sums for all delays fit the cache, and cost less to move on than a visit for each delay would.
 bool converges(const Projection& projection, const Bundle& bundle) {
-  constexpr double kLeastSourcesForTarget = 8;
   constexpr double kLeastInputsByDelay = 64;  // of a target
   constexpr double kLeastSynapses = 65'536;
   constexpr double kLongestRow = 128;
   const double sums = 1.0 * bundle.targets.size() * bundle.delays();
   return projection.rule != Rule::kList && !projection.normal_delay && bundle.delays() > 1 &&
-         sums <= kWidestStrip && bundle.sources.size() >= kLeastSourcesForTarget * bundle.targets.size() &&
+         sums <= kWidestStrip && has_few_targets(bundle) &&
          projection.synapses() >= std::max(kLeastInputsByDelay * sums, kLeastSynapses) &&
          bundle.degree <= kLongestRow * bundle.delays();
 }
@@ -118,12 +126,12 @@ Bundle outline(const Projection& projection, const Subset& subset, const SlotLay
                 .receptors = projection.receptors};
   MYELIN_CHECK(bundle.sources.size() == projection.from.size());
   const double degree = bundle.degree = subset.synapses / bundle.sources.size();
+  if (numerics >= 3 && Shuffle::suits(projection)) bundle.shuffle.probability = projection.probability;
   const std::uint32_t widest =
       projection.is_redrawn() && bundle.delays() > 1 ? kWidestRedrawnStrip : kWidestStrip;
   // The table grows with the steps in a tick, and the queues do not.
   const bool is_sparse = choose_strips(bundle, layout, degree, widest) < kLeastSubrow &&
                          degree <= kMostQueuedDegree * layout.module().steps;
-  if (numerics >= 3 && Shuffle::suits(projection)) bundle.shuffle.probability = projection.probability;
   bundle.converges = numerics >= 3 && layout.module().steps == 1 && converges(projection, bundle);
   if (is_sparse || bundle.converges || std::uint64_t{bundle.sources.size()} * bundle.delays() > UINT32_MAX) {
     std::swap(bundle.rows_per_source, bundle.waits);

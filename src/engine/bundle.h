@@ -1,9 +1,9 @@
 // A projection's synapses, arranged for delivery.
 //
-// The targets are cut into *strips*, each a whole number of bands. A *row* is a source with one delay, and a
-// *subrow* is a row's synapses in one strip. A table gives the size of every subrow, so any subrow can be
-// produced alone: by the thread that owns its targets, in the step when it is due, while their sums are in
-// cache.
+// The targets are cut into *strips*, each a whole number of bands, or for a few cells with very many inputs
+// down to a sixteenth of one. A *row* is a source with one delay, and a *subrow* is a row's synapses in one
+// strip. A table gives the size of every subrow, so any subrow can be produced alone: by the thread that owns
+// its targets, in the step when it is due, while their sums are in cache.
 //
 // Few synapses with many delays would leave most subrows empty. Such a bundle is *queued*: it has one row for
 // each source, produced after the least delay, and each synapse then waits in a queue for the rest of its

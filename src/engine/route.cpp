@@ -114,11 +114,12 @@ DueRows Route::begin_step(Step step, unsigned threads) {
 
 DueRows Route::choose_lanes(Step step, unsigned threads) {
   const std::uint32_t rows = end_ - head_;
-  const std::uint32_t slots = bundle_->slots_of_strip(0).size();
+  const std::uint32_t slots = std::min(bundle_->strip_width, bundle_->targets.size());
   // A ring is likely to be in another core's cache.
   const Cost least = kLeastLaneCost + (sums_ahead_ || bundle_->converges ? 4 * waits_ * cost_of_sharing(slots)
                                                                          : cost_of_own_sums(slots));
-  const std::uint32_t filled = std::min<Cost>(lanes_for(*bundle_, threads), rows * row_cost(0) / least + 1);
+  const std::uint32_t filled =
+      std::min<Cost>(lanes_for(*bundle_, threads), rows * row_cost(bundle_->strips / 2) / least + 1);
   if (rows != 0) std::fill_n(lane_busy_until_.begin(), filled, step + waits_ - 1);
   const std::uint32_t lanes =
       std::ranges::count_if(lane_busy_until_, [&](Step last) { return last >= step; });

@@ -47,78 +47,105 @@ HWY_INLINE std::uint16_t* append_halves(Halves values, hn::Mask<decltype(kHalf)>
 #endif
 }
 
+inline constexpr std::uint32_t kKeysAtOnce = 32;
+
 // The permutations of one strip. Numbers lie in the high bits of their lanes, so that they wrap by
 // themselves.
 class Permuter {
  public:
+  // Of several rows. Each is in both halves of its word, so that a load spreads it.
+  struct Keys {
+    alignas(64) std::array<Quad, kKeysAtOnce> factors;
+    alignas(64) std::array<Quad, kKeysAtOnce> terms;
+  };
+
   HWY_INLINE explicit Permuter(std::uint32_t targets)
       : bits_(static_cast<int>(Shuffle::bits_for(targets))),
         deck_(Shuffle::deck(bits_)),
-        used_(aligned(UINT16_MAX)),
+        used_(hn::Set(kHalf, UINT16_MAX << (16 - bits_))),
         last_target_(hn::Set(kHalf, targets - 1)) {}
 
+  // Finds the rows that have places, and returns their number.
+  HWY_INLINE std::size_t draw_keys(const Subrows& subrows, NeuronRange among, std::uint32_t* found,
+                                   Keys& keys) const {
+    return draw_keys(subrows, among, hn::GetLane(used_), found, keys);
+  }
+
   // Appends the targets in some places, without the padding. It takes as long as for `least` places or more.
-  HWY_INLINE std::uint16_t* append(const Shuffle::Keys& keys, NeuronRange places, std::uint32_t least,
+  HWY_INLINE std::uint16_t* append(const Keys& keys, std::size_t row, NeuronRange places, std::uint32_t least,
                                    std::uint16_t* to) const {
-    const std::uint16_t* const cards = deck_ + ((keys.cut + places.first) & ((1U << bits_) - 1));
-    const Halves before = aligned(keys.before);
-    const auto factor = [&](std::size_t round)
-                            MYELIN_INLINE { return hn::Set(kHalf, keys.factors[round] | 1U); };
-    const Halves first = factor(0);
-    const Halves second = factor(1);
-    const Halves third = factor(2);
-    const Halves after = aligned(keys.after);
+    const std::uint16_t* cards =
+        deck_ + (((keys.terms[row][Shuffle::kCut] >> (32 - bits_)) + places.first) & ((1U << bits_) - 1));
+    const std::uint16_t* const end = cards + std::max(places.size(), least);
+    const Halves before = spread(keys.terms[row][Shuffle::kBefore]);
+    const Halves first = spread(keys.factors[row][0]);
+    const Halves second = spread(keys.factors[row][1]);
+    const Halves third = spread(keys.factors[row][2]);
+    const Halves after = spread(keys.terms[row][Shuffle::kAfter]);
     const auto folded = [&](Halves numbers) MYELIN_INLINE {
       return numbers ^ (hn::ShiftRightSame(numbers, bits_ / 2) & used_);
     };
     const Halves count = hn::Set(kHalf, places.size());
     Halves index = hn::Iota(kHalf, 0);
-    for (std::uint32_t done = 0; done < std::max(places.size(), least); done += kHalves) {
-      const Halves mixed = folded(folded((hn::LoadU(kHalf, cards + done) + before) * first) * second);
+    do {
+      const Halves mixed = folded(folded((hn::LoadU(kHalf, cards) + before) * first) * second);
       const Halves targets = hn::ShiftRightSame(mixed * third + after, 16 - bits_);
       to = append_halves(targets, hn::AndNot(targets > last_target_, index < count), to);
       index += hn::Set(kHalf, kHalves);
-    }
+    } while ((cards += kHalves) < end);
     return to;
   }
 
  private:
-  HWY_INLINE Halves aligned(std::uint32_t number) const { return hn::Set(kHalf, number << (16 - bits_)); }
+  static HWY_INLINE Halves spread(const std::uint32_t& both) {
+#if HWY_TARGET <= HWY_SSE4
+    return hn::BitCast(kHalf, hn::Set(kWord, both));
+#else
+    return hn::Set(kHalf, both);
+#endif
+  }
+
+  static HWY_NOINLINE std::size_t draw_keys(const Subrows& subrows, NeuronRange among, std::uint32_t used,
+                                            std::uint32_t* found, Keys& keys) {
+    const Shuffle& shuffle = subrows.bundle.shuffle;
+    const std::uint32_t strip = subrows.bundle.strips_before() + subrows.strip;
+    const Divider source_of(subrows.bundle.rows_per_source);
+    const LocatedSubrows located = subrows.located;
+    const std::uint32_t* const rows = subrows.rows.data();
+    alignas(64) std::array<Quad, kKeysAtOnce> quads;
+    for (std::size_t first = 0; first < kKeysAtOnce; first += std::max(kWidth / 4, 1U))
+      hn::Store(hn::Zero(kWord), kWord, quads[first].data());
+    std::size_t count = 0;
+    for (std::uint32_t index = among.first; index < among.last; ++index) {
+      found[count] = index;
+      quads[count][1] = source_of(rows[index]);
+      count += located.reader.size(located.sizes[index]) != 0 ? 1 : 0;
+    }
+#if HWY_TARGET <= HWY_SSE4
+    Generator generator(shuffle.key, {0, 0, strip, 0});
+    for (std::size_t first = 0; first < count; first += kWidth / 4) {
+      const Words drawn = generator.draw(hn::Load(kWord, quads[first].data()));
+      const Words factors = hn::ShiftLeft<16>(drawn | hn::Set(kWord, 1));
+      const Words terms = drawn & hn::Set(kWord, used << 16U);
+      hn::Store(factors | hn::ShiftRight<16>(factors), kWord, keys.factors[first].data());
+      hn::Store(terms | hn::ShiftRight<16>(terms), kWord, keys.terms[first].data());
+    }
+#else
+    for (std::size_t row = 0; row < count; ++row) {
+      for (std::size_t key = 0; const std::uint32_t word : shuffle.key.draw({0, quads[row][1], strip, 0})) {
+        keys.factors[row][key] = ((word & 0xffffU) | 1U) * 0x10001;
+        keys.terms[row][key++] = (word >> 16U & used) * 0x10001;
+      }
+    }
+#endif
+    return count;
+  }
 
   int bits_;
   const std::uint16_t* deck_;
   Halves used_;
   Halves last_target_;
 };
-
-inline constexpr std::uint32_t kKeysAtOnce = 32;
-
-// Finds the rows that have places, and draws their keys together. Returns how many there are.
-HWY_INLINE std::size_t draw_keys(const Subrows& subrows, NeuronRange among, std::uint32_t* found,
-                                 Shuffle::Keys* keys) {
-  const Shuffle& shuffle = subrows.bundle.shuffle;
-  const std::uint32_t strip = subrows.bundle.strips_before() + subrows.strip;
-  const Divider source_of(subrows.bundle.rows_per_source);
-  alignas(64) std::array<Quad, kKeysAtOnce> quads;
-  for (std::size_t first = 0; first < among.size(); first += std::max(kWidth / 4, 1U))
-    hn::Store(hn::Zero(kWord), kWord, quads[first].data());
-  std::size_t count = 0;
-  for (std::uint32_t index = among.first; index < among.last; ++index) {
-    found[count] = index;
-    quads[count][1] = source_of(subrows.rows[index]);
-    count += subrows.located.reader.size(subrows.located.sizes[index]) != 0 ? 1 : 0;
-  }
-#if HWY_TARGET <= HWY_SSE4
-  Generator generator(shuffle.key, {0, 0, strip, 0});
-  for (std::size_t first = 0; first < count; first += kWidth / 4)
-    hn::StoreU(hn::BitCast(kHalf, generator.draw(hn::Load(kWord, quads[first].data()))), kHalf,
-               &keys[first].cut);
-#else
-  for (std::size_t index = 0; index < count; ++index)
-    keys[index] = std::bit_cast<Shuffle::Keys>(shuffle.key.draw({0, quads[index][1], strip, 0}));
-#endif
-  return count;
-}
 
 }  // namespace myelin::engine::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

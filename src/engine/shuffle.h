@@ -13,15 +13,11 @@
 namespace myelin::engine {
 
 struct Shuffle {
-  // A source's permutation reads the deck from its cut on. It adds `before` to each card, multiplies by the
-  // factors, made odd, with a xorshift between them, and adds `after`. See
+  // A source's permutation has one random quad. The words' low halves are three factors, which are made odd.
+  // Their high bits are two addends and a cut. The deck is read from the cut on, and each card gets the first
+  // addend, the factors with a xorshift between them, and the second. See
   // journal/engine-redrawn-probability.md.
-  struct alignas(sizeof(Quad)) Keys {
-    std::uint16_t cut;
-    std::uint16_t before;
-    std::array<std::uint16_t, 3> factors;
-    std::uint16_t after;
-  };
+  enum Term : std::uint8_t { kBefore, kAfter, kCut };
   // One random order of the numbers with so many bits, which lie in the cards' high ones. Its start is
   // repeated after its end, for kPlacesAtOnce cards.
   static const std::uint16_t* deck(std::uint32_t bits);

@@ -1,5 +1,7 @@
 #include "placement/memory.h"
 
+#include "engine/shuffle.h"
+
 namespace myelin {
 namespace {
 
@@ -33,8 +35,9 @@ double history_bytes(const Projection& projection, double targets, std::uint32_t
 
 double least_bytes(const Projection& projection, double targets, std::uint32_t steps) {
   const double synapses = projection.synapses() * targets / projection.to.size();
-  const double stored =
-      projection.is_redrawn() && !projection.plasticity ? 0 : kStoredSynapseBytes * synapses;
+  const bool is_redrawn =
+      (projection.is_redrawn() || engine::Shuffle::suits(projection)) && !projection.plasticity;
+  const double stored = is_redrawn ? 0 : kStoredSynapseBytes * synapses;
   if (!projection.plasticity || synapses == 0) return stored;
   const bool has_eligibility = projection.plasticity->rule == Plasticity::Rule::kDopamine;
   const double drawn = projection.plasticity->drawn.empty() ? 0 : kDrawnBytes;

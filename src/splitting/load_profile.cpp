@@ -15,7 +15,8 @@ using engine::SlotLayout;
 constexpr double kSubrowWork = 10;
 constexpr double kNarrowedSubrowWork = 17;  // more, in each part that has a run of it
 constexpr double kSpikeWork = 32;  // to take it in and find its row, in each part that its projection reaches
-constexpr double kLearningWork = 4;  // for each event, if its weight changes
+constexpr double kShuffledWork = 1.2;  // for each event
+constexpr double kLearningWork = 4;    // for each event, if its weight changes
 constexpr double kSimpleCellWork = 1;
 constexpr double kConductanceCellWork = 4;
 constexpr double kAdaptiveCellWork = 8;
@@ -46,8 +47,12 @@ std::set<NeuronId> possible_cuts(const Model& model, ModuleId module, const Slot
     for (NeuronId edge = 0; edge < kEvenEdges; ++edge)
       cuts.insert(first + (last - first) * edge / kEvenEdges);
   }
-  for (std::uint32_t slot = 0; slot < layout.slots(); slot += layout.band_width())
-    cuts.insert(neuron_at(spec, layout, slot));
+  for (std::uint32_t slot = 0; slot < layout.slots(); slot += layout.band_width() / engine::kLanes) {
+    // Only a small population has strips within a band.
+    const bool is_small =
+        layout.slots_of_population(layout.population_at(slot)).size() <= 2 * engine::kWidestBand;
+    if (is_small || slot % layout.band_width() == 0) cuts.insert(neuron_at(spec, layout, slot));
+  }
   const std::vector<NeuronRange> uncut = inseparable_neurons(model, module);
   for (const NeuronRange whole : uncut) cuts.insert({whole.first, whole.last});
   for (const NeuronRange whole : uncut)
@@ -74,7 +79,8 @@ LoadProfile::LoadProfile(const Model& model, ModuleId module, std::span<const fl
         const NeuronRange slots = bundle.slots_of_strip(strip);
         const NeuronRange targets{neuron_at(spec, layout, slots.first),
                                   neuron_at(spec, layout, slots.last - 1) + 1};
-        const double sums = events_a_tick * slots.size() / bundle.targets.size() / bundles.size();
+        const double sums = events_a_tick * slots.size() / bundle.targets.size() / bundles.size() *
+                            (bundle.is_shuffled() ? kShuffledWork : 1);
         const double divisible = !projection.learns() && engine::can_be_narrowed(projection, bundle, layout)
                                      ? std::max(0.0, sums - rows * kNarrowedSubrowWork)
                                      : 0;

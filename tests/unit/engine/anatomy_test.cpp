@@ -21,7 +21,7 @@ class UnevenBrain : public testing::TestWithParam<Brain> {};
 TEST_P(UnevenBrain, KeepsTheBitsOfTheFirstRelease) {
   const Model model = load_model(fmt::format("{}/{}.toml", MYELIN_ANATOMIES, GetParam().name));
   Serial serial;
-  Lockstep run(model, {}, serial, serial);
+  Lockstep run(model, {.numerics = 1}, serial, serial);
   Digest outputs = 0;
   for (Tick tick = 0; tick < 100; ++tick) {
     run.step();

@@ -41,17 +41,17 @@ std::vector<std::pair<std::uint32_t, std::uint32_t>> shuffled_targets(const Bund
                                                                       std::uint32_t strip) {
   const std::uint32_t width = bundle.slots_of_strip(strip).size();
   const std::uint32_t bits = Shuffle::bits_for(width);
-  const auto keys = std::bit_cast<Shuffle::Keys>(
-      bundle.shuffle.key.draw({0, row / bundle.rows_per_source, strip, 0}));
+  const Quad keys = bundle.shuffle.key.draw({0, row / bundle.rows_per_source, strip, 0});
   const auto [first, last] = bundle.shuffle.places(bundle.subrows.size(row, strip));
   std::vector<std::pair<std::uint32_t, std::uint32_t>> targets;
   for (std::uint32_t place = first, word = 0; place < last; ++place) {
     if ((place - first) % Shuffle::kPlacesAtOnce == 0) word = place - first;
     const std::uint32_t all = 1U << bits;
-    std::uint32_t target = Shuffle::deck(bits)[(keys.cut + place) % all] >> (16 - bits);
-    target = (target + keys.before) * (keys.factors[0] | 1U) % all;
-    target = (target ^ target >> bits / 2) * (keys.factors[1] | 1U) % all;
-    target = ((target ^ target >> bits / 2) * (keys.factors[2] | 1U) + keys.after) % all;
+    const auto term = [&](Shuffle::Term which) { return keys[which] >> (32 - bits); };
+    std::uint32_t target = Shuffle::deck(bits)[(term(Shuffle::kCut) + place) % all] >> (16 - bits);
+    target = (target + term(Shuffle::kBefore)) * (keys[0] | 1U) % all;
+    target = (target ^ target >> bits / 2) * (keys[1] | 1U) % all;
+    target = ((target ^ target >> bits / 2) * (keys[2] | 1U) + term(Shuffle::kAfter)) % all;
     if (target < width) targets.emplace_back(target, word++);
   }
   return targets;

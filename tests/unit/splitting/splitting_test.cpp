@@ -57,6 +57,16 @@ TEST(LoadProfile, CutsByWorkAndNotByNeurons) {
   EXPECT_NEAR(profile.share(parts.front()) + profile.share(parts.back()), 1, 1e-9);
 }
 
+TEST(LoadProfile, SharesOutAFewCellsWithVeryManyInputs) {
+  for (const char* delay : {"1", "{uniform = [1, 6]}"}) {
+    const Model model = seeded(module("m") + population("many", 1'000'000, "IF_curr_exp") +
+                               population("few", 5000, "IF_curr_exp") +
+                               projection("m.many", "m.few", "{probability = 0.1}", 0.01, delay));
+    const LoadProfile profile(model, 0, std::vector{20.0F * 500'000'000});
+    for (const NeuronRange part : profile.cut(3)) EXPECT_LT(profile.share(part), 0.45) << delay;
+  }
+}
+
 TEST(LoadProfile, ChargesAStripToEveryPartThatHoldsSomeOfIt) {
   const Model model = seeded(module("m") + population("cells", 1000, "IF_curr_exp") +
                              projection("m", "m", "{fixed_outdegree = 100000}", 0.01, 1));
