@@ -385,6 +385,22 @@ Plan plan_as_surveyed(const Model& model, const std::vector<NodeSpec>& nodes, Pl
   return plan_placement(model, Wiring(model), assumed_costs(model), nodes, 2, options);
 }
 
+TEST(Placement, NodesWithManyTightLinksGetFewerAndSharedDepartures) {
+  const auto plan_for = [](ModuleId modules, NodeId nodes, float cores) {
+    Model model = equal_modules(modules, 10);
+    for (ModuleId link = 0; link < modules * modules; ++link)
+      connect(model, link / modules, link % modules, 3);
+    const Costs costs{.phases = {{}}, .modules = std::vector(modules, ModuleCost{cores, {cores}})};
+    return plan_placement(model, Wiring(model), costs, uneven_nodes(nodes, 2), 2, {.fill = Fill::kEven});
+  };
+  const Plan many = plan_for(20, 20, 0.5);
+  EXPECT_EQ(many.departures, 1);
+  EXPECT_TRUE(many.crowded);
+  const Plan few = plan_for(6, 4, 1.5);
+  EXPECT_EQ(few.departures, 3);
+  EXPECT_FALSE(few.crowded);
+}
+
 TEST(Placement, LeavesNodesWithLongRoundTripsAsSpares) {
   const std::vector<NodeSpec> nodes = uneven_nodes(40, 9);
   for (const Homes& homes : plan_as_surveyed(with_delays(busy_brain(), 4), nodes).homes) {
