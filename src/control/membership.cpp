@@ -100,6 +100,21 @@ bool Membership::move_seat() {
   return log_.leadership() == 0;
 }
 
+void Membership::hold_back(entry::Place& place) {
+  const Progress& progress = context_.progress;
+  // A twin that computes vouches for those ticks.
+  if (!context_.run->options.paced || context_.run->options.copies != 1 || !context_.running()) return;
+  std::erase_if(place.moves, [&](const entry::Move& move) {
+    const NodeId leaving = context_.placement.holders[move.module][0].node;
+    const NodeId heir = move.holders[0].node;
+    if (heir == leaving || !progress.is_draining(leaving) || !detector_.sound(leaving)) return false;
+    const auto ready = heir_ready_at_.try_emplace({move.module, heir}, progress.saved).first;
+    if (progress.saved < ready->second + 3 * kBlockTicks) return true;
+    heir_ready_at_.erase(ready);
+    return false;
+  });
+}
+
 bool Membership::newcomer_is_stored() const {
   const std::size_t nodes = context_.run->nodes.size();
   if (!leads() || !context_.progress.awaits_newcomer(nodes)) return false;

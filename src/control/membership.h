@@ -23,6 +23,9 @@ class Membership {
   std::optional<entry::Note> next_note();
   // Takes a step towards freeing a draining member, and says whether that has ended the leadership.
   bool move_seat();
+  // Takes out the moves that would stop a draining copy before the ticks in which its heir caught up are
+  // saved. Those would count as late, though this copy had them on time.
+  void hold_back(entry::Place& place);
   // Whether the newcomer may be named from now on.
   bool newcomer_is_stored() const;
   // The next node of the pool to ask, while the run is short of nodes.
@@ -39,6 +42,7 @@ class Membership {
   const FailureDetector& detector_;
   ReplicatedLog& log_;
   std::map<NodeId, std::pair<msg::Standing, Nanos>> standings_;  // and when each came
+  std::map<std::pair<ModuleId, NodeId>, Tick> heir_ready_at_;    // the saved mark then
   std::optional<NodeSpec> volunteer_;
   Nanos noted_at_ = context_.now;  // the last newcomer
   Nanos obstructed_until_ = INT64_MIN;
