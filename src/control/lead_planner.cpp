@@ -12,6 +12,7 @@ namespace myelin {
 namespace {
 
 constexpr Tick kTellingLag = kDefaultLead / kTickLength;
+constexpr Nanos kLongestBurst = 2 * kSecond;
 // A node that does not answer counts as so many times slower.
 constexpr double kSilentSlowdown = 1000;
 
@@ -127,6 +128,8 @@ Rebalancing LeadPlanner::share_out(const Costs& costs) const {
   const std::vector<NodeId> before = leading_holders(run, context_.placement);
   LeadBalance best(costs.work, costs.load_of_thread, before);
   for (const auto& [source, gain] : kSources) {
+    // Where all have too much to do for good, a further copy on a busy node only adds to it.
+    if (source >= Source::kBusyReserves && context_.now > overloaded_since_ + kLongestBurst) break;
     LeadBalance next = best;
     next.spread(candidates(source));
     if (next.pace_with_changes() < gain * best.pace_with_changes()) best = std::move(next);
@@ -164,16 +167,19 @@ bool LeadPlanner::is_needed(ModuleId module, NodeId helper) const {
   return own && *own <= least + kTellingLag && most > *own + kTellingLag;
 }
 
-Rebalancing LeadPlanner::stand_down(bool helpers_too) const {
+Rebalancing LeadPlanner::stand_down(bool overloaded, bool helpers_too) const {
   const Placement& placement = context_.placement;
   Rebalancing released;
   for (ModuleId module = 0; module < placement.holders.size(); ++module) {
-    if (placement.extras(module).empty() && !placement.leaders.contains(module)) continue;
-    entry::Move move{.module = module, .holders = placement.holders[module], .leader = kNoNode};
+    const auto chosen = placement.leaders.find(module);
+    const NodeId leader = chosen == placement.leaders.end() ? kNoNode : chosen->second;
+    if (placement.extras(module).empty() && leader == kNoNode) continue;
+    entry::Move move{
+        .module = module, .holders = placement.holders[module], .leader = overloaded ? leader : kNoNode};
     const auto goes = [&](const Holder& holder) {
-      return helpers_too && holder.helps && !is_needed(module, holder.node);
+      return helpers_too && holder.helps && holder.node != move.leader && !is_needed(module, holder.node);
     };
-    if (std::erase_if(move.holders, goes) > 0 || placement.leaders.contains(module))
+    if (std::erase_if(move.holders, goes) > 0 || move.leader != leader)
       released.place.moves.push_back(std::move(move));
   }
   return released;
@@ -204,11 +210,15 @@ Rebalancing LeadPlanner::review() {
   if (!costs.overloaded) {
     overloaded_since_ = kNever;
     overloaded_from_ = kMaxTick;
-    return stand_down(now > overloaded_at_ + (costs.lateness > 0 ? kStayWhileLate : kShortestStay));
+    return stand_down(false, now > overloaded_at_ + (costs.lateness > 0 ? kStayWhileLate : kShortestStay));
   }
   overloaded_at_ = now;
   overloaded_since_ = std::min(overloaded_since_, now);
   overloaded_from_ = std::min(overloaded_from_, costs.tick);
+  // Helpers whose leads have gone elsewhere must not pile up.
+  if (Rebalancing released = stand_down(true, now > overloaded_since_ + kLongestBurst);
+      !released.place.moves.empty())
+    return released;
   // As a burst begins or ends, nodes whose last reports are from outside it would seem to have room.
   if (now < next_plan_ || is_ending || (!costs.all_nodes_late && now < overloaded_since_ + kReportGap))
     return {};

@@ -19,7 +19,7 @@ target_compile_definitions(growth_bench PRIVATE JOIN_CURRENT_SYMBOL="${join_curr
 target_link_options(growth_bench PRIVATE LINKER:--wrap=${join_current})
 
 add_executable(test_sim_life_cycle life_cycle/life_cycle_test.cpp life_cycle/site.cpp cluster/scenario.cpp
-               cluster/random_model.cpp)
+               cluster/burst_scenario.cpp cluster/random_model.cpp)
 target_link_libraries(test_sim_life_cycle PRIVATE sim_world node client GTest::gtest_main)
 gtest_discover_tests(test_sim_life_cycle DISCOVERY_MODE PRE_TEST)
 
@@ -73,6 +73,8 @@ add_test(NAME sim.steps_in_parts_with_experiments COMMAND myelin_sim --seeds 990
 add_test(NAME sim.steps_with_learning_in_forks COMMAND myelin_sim --forks --seeds 103000..103009)
 add_test(NAME sim.own_cells_in_parts_with_experiments COMMAND myelin_sim --seeds 4800103000..4800103011)
 add_test(NAME sim.own_cells_in_forks COMMAND myelin_sim --forks --seeds 4800007000..4800007007)
+add_test(NAME sim.automatic_copies COMMAND myelin_sim --seeds 10000000..10000019)
+add_test(NAME sim.automatic_copies_that_learn COMMAND myelin_sim --seeds 10004000..10004019)
 add_test(NAME sim.many_runs COMMAND myelin_sim --many-runs --seeds 0..39)
 add_test(NAME sim.many_runs_in_parts COMMAND myelin_sim --many-runs --seeds 1000..1009)
 add_test(NAME sim.zones COMMAND myelin_sim --seeds 700..739)
@@ -91,6 +93,7 @@ add_test(NAME sim.noise COMMAND myelin_sim --mode noise --seeds 0..19)
 add_test(NAME sim.drift COMMAND myelin_sim --mode drift --seeds 0..11)
 if(NOT MYELIN_SANITIZE)  # It simulates minutes.
   add_test(NAME sim.series COMMAND myelin_sim --mode series --seed 1)
+  add_test(NAME sim.burst COMMAND myelin_sim --mode burst --seeds 0..9)
   add_test(NAME sim.late COMMAND myelin_sim --mode late --seed 0)
 endif()
 add_test(NAME sim.a_seed_repeats_itself COMMAND myelin_sim --seeds 400..419 --twice)

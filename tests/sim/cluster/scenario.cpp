@@ -5,7 +5,7 @@
 #include "engine/engine.h"
 #include "model/load.h"
 #include "placement/placement.h"
-#include "sim/cluster/burst.h"
+#include "sim/cluster/burst_scenario.h"
 #include "sim/cluster/random_model.h"
 #include "sim/cluster/zones.h"
 #include "unit/placement/assumed_costs.h"

@@ -64,6 +64,18 @@ TEST_F(LateRunWithReservesTest, AReserveSharesTheBurstOfATwinThatIsLeftAloneAndG
   EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
 }
 
+TEST_F(LateRunWithReservesTest, AHelperThatTurnsSlowGoesThoughTheOverloadLasts) {
+  work = {4, 4};
+  set_lag(200);
+  machines[1].slowness = 3;
+  play(300 * kMillisecond);
+  ASSERT_EQ(computing().size(), 5);
+  machines[1].slowness = 1;
+  machines[2].slowness = machines[3].slowness = 5;
+  play(3 * kSecond);
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
+}
+
 TEST_F(LateRunWithReservesTest, NothingChangesWhereNothingWouldBeGained) {
   const std::int64_t version = context.placement.version;
   for (int round = 0; round < 20; ++round) {
