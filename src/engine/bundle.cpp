@@ -42,8 +42,9 @@ double choose_strips(Bundle& bundle, const SlotLayout& layout, double degree,
   const bool divides =
       bundle.converges || (bundle.is_shuffled() && has_few_targets(bundle) && layout.module().steps == 1 &&
                            bundle.targets.size() <= layout.band_width());
-  while (divides && bundle.strip_width > layout.band_width() / kLanes && subrow() >= kLongSubrow)
-    bundle.strip_width /= 2;
+  const std::uint32_t narrowest =
+      std::max(layout.band_width() / kLanes, bundle.is_shuffled() ? Shuffle::kLeastPlaces / 2 : 0);
+  while (divides && bundle.strip_width >= 2 * narrowest && subrow() >= kLongSubrow) bundle.strip_width /= 2;
   bundle.first_strip = bundle.targets.first / bundle.strip_width;
   bundle.strips = bundle.all_strips();
   bundle.usual_subrow = usual_size(subrow());

@@ -25,14 +25,19 @@ struct Shuffle {
   // A subrow's random words begin afresh, at the index of the place, after each so many.
   static constexpr std::uint32_t kPlacesAtOnce = 256;
 
+  // With a smaller deck, its one order would show in which targets share a source.
+  static constexpr std::uint32_t kLeastPlaces = 1024;
+
   // Fewer synapses stay in cache, and fewer targets would be mostly padding. With more delays, a subrow's
   // places might not fit an entry.
   static bool suits(const Projection& projection) {
     return projection.rule == Rule::kProbability && projection.probability < 1 &&
-           projection.synapses() >= 65'536 && projection.to.size() >= 128 &&
+           projection.synapses() >= 65'536 && projection.to.size() >= kLeastPlaces / 2 &&
            projection.max_delay - projection.min_delay < 512;
   }
-  static std::uint32_t bits_for(std::uint32_t targets) { return std::bit_width((targets - 1) | 255U); }
+  static std::uint32_t bits_for(std::uint32_t targets) {
+    return std::bit_width((targets - 1) | (kLeastPlaces - 1));
+  }
 
   // Where the table would have a subrow's size, it has its first place above the number of its places.
   NeuronRange places(std::uint32_t entry) const {

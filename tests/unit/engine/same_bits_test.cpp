@@ -326,15 +326,15 @@ TEST(FewCellsWithManyInputs, HaveThemAsInTheReferenceHoweverAStepIsDivided) {
 
 // Shuffled subrows of thousands, of few and queued, and converging bundles across the edge of a band.
 TEST(ShuffledAndConverging, AreAsInTheReferenceOnEveryInstructionSet) {
-  std::string text = module("a") + population("s", 4000, "SpikeSourcePoisson", "rate = 20, duration = 45") +
+  std::string text = module("a") + population("s", 4200, "SpikeSourcePoisson", "rate = 20, duration = 45") +
                      module("m") + integrator("t", 10'050) + population("u", 10'000, "IF_curr_exp") +
                      probe("m.t[9800:10050]") + probe("m.u[0:200]");
   for (const auto& [from, to, rule, delays] : {std::tuple("a.s[0:50]", "m", "{probability = 0.3}", 2),
                                                {"a.s", "m", "{probability = 0.004}", 3},
                                                {"a.s", "m", "{probability = 0.001}", 40},
-                                               {"a.s", "m.t[9850:10050]", "{probability = 0.3}", 5},
-                                               {"a.s", "m.t[9850:10050]", "{fixed_total = 200000}", 4},
-                                               {"a.s", "m.t[9850:10050]", "{fixed_indegree = 900}", 3}}) {
+                                               {"a.s", "m.t[9530:10050]", "{probability = 0.3}", 5},
+                                               {"a.s", "m.t[9530:10050]", "{fixed_total = 200000}", 4},
+                                               {"a.s", "m.t[9530:10050]", "{fixed_indegree = 900}", 3}}) {
     text += projection(from, to, rule, "{lognormal = [0.01, 0.007]}",
                        fmt::format("{{uniform = [1, {}]}}", delays));
   }

@@ -80,10 +80,10 @@ TEST_P(Shuffled, KeepsItsPairsWithAnotherWeightSeed) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, Shuffled,
-                         testing::Values(Pairs{1000, 200, 0.4, 1}, Pairs{300, 1100, 0.97, 3},
+                         testing::Values(Pairs{1000, 700, 0.4, 1}, Pairs{300, 1100, 0.97, 3},
                                          Pairs{40, 40'000, 0.2, 1}, Pairs{2000, 70'000, 0.003, 7},
                                          Pairs{2000, 20'000, 0.004, 200},  // queued
-                                         Pairs{8000, 160, 0.2, 6}));       // summed ahead
+                                         Pairs{8000, 520, 0.2, 6}));       // summed ahead
 
 }  // namespace
 }  // namespace myelin::engine
