@@ -27,6 +27,11 @@ template <class T, class Visit>
   asm volatile("cmpb $0, (%0)" : : "r"(line) : "cc");
 }
 
+// Takes the line from other cores too. Compilers give this instruction only when told the processor.
+[[gnu::always_inline]] inline void prefetch_to_write(const void* line) {
+  asm volatile("prefetchw %a0" : : "p"(line));
+}
+
 // The values must exist.
 template <class T>
 [[gnu::always_inline]] inline void prefetch(const T* first, std::size_t count = 1) {

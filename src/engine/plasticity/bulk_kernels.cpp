@@ -13,7 +13,7 @@ namespace myelin::engine::HWY_NAMESPACE {
 inline constexpr float kUnknown = 0x1p30F;
 inline constexpr std::size_t kBlock = 16;  // vectors
 inline constexpr std::size_t kAhead = 2 * kBlock;
-inline constexpr std::size_t kFetchedBefore = 8;  // subrows of a call, by the one before
+inline constexpr std::size_t kFetchedBefore = 12;  // subrows of a call, by the one before
 
 // Up to kWidth neighbours in one subrow.
 struct SynapseVector {
@@ -26,7 +26,7 @@ struct SynapseVector {
 // that wait for a record, and could not begin to load the next.
 struct Block {
   std::span<const SynapseVector> vectors;
-  alignas(64) std::uint32_t targets[kBlock][kWidth];  // 0 in the lanes without a synapse
+  alignas(64) std::uint32_t targets[kBlock][kWidth];
   alignas(64) std::uint32_t offsets[kBlock][kWidth];  // of their records
   alignas(64) std::uint32_t sent[kBlock][kWidth];
   Words weights[kBlock];
@@ -45,7 +45,7 @@ HWY_NOINLINE void list_vectors(const BulkJob& job, std::size_t first, std::size_
     auto some = hn::Set(tag, job.firsts[visit] | visit << 32U | std::uint64_t{kWidth} << 48U) +
                 hn::ShiftLeft<std::countr_zero(kWidth)>(hn::Iota(tag, 0));
     // Mostly one turn, which can be foreseen.
-    for (std::size_t at = 0; at < count;) {
+    for (std::size_t at = 0; at < std::max(count, 1U);) {
 #pragma GCC unroll 4
       for (std::size_t lane = 0; lane < kLanes; lane += hn::MaxLanes(tag), at += hn::MaxLanes(tag)) {
         hn::StoreU(some, tag, reinterpret_cast<std::uint64_t*>(vectors + at));
@@ -59,12 +59,14 @@ HWY_NOINLINE void list_vectors(const BulkJob& job, std::size_t first, std::size_
 
 HWY_NOINLINE void read_block(const BulkJob& job, Block& block) {
   const std::uint16_t* near = job.synapses.targets.data();
+  // Empty lanes add their 0 to different sums, or each add would wait for the last.
+  const Words spare = hn::Min(hn::Iota(kWord, 0), splat_word(job.slots.size() - 1));
   const std::uint8_t* far = job.synapses.far_targets.data();
   const std::uint32_t* wide = job.synapses.wide_weights.data();
   for (std::size_t index = 0; const auto [place, visit, size] : block.vectors) {
     Words targets = widened(near + place);
     if (HWY_UNLIKELY(far != nullptr)) targets |= hn::ShiftLeft<16>(widened(far + place));
-    targets = hn::IfThenElseZero(hn::FirstN(kWord, size), targets);
+    targets = hn::IfThenElse(hn::FirstN(kWord, size), targets, spare);
     hn::Store(targets, kWord, block.targets[index]);
     hn::Store(offsets_of_records(targets), kWord, block.offsets[index]);
     block.weights[index++] = HWY_LIKELY(wide != nullptr)
@@ -84,11 +86,12 @@ template <class Kernel>
 HWY_NOINLINE void find_steps(const Kernel kernel, const BulkJob& job, Block& block,
                              const SynapseVector* ahead, Words& checksum) {
   const std::uint16_t* targets = job.synapses.targets.data();
+  const bool stores = job.stores;
   const std::uint32_t* weights = job.synapses.wide_weights.data();
   const RowTerms* visits = job.visits.data();
   for (std::size_t index = 0; const auto [place, visit, size] : block.vectors) {
     __builtin_prefetch(targets + ahead[index].place + kWidth - 1);
-    __builtin_prefetch(weights + ahead[index].place + kWidth - 1);
+    if (weights != nullptr) ask_for(weights + ahead[index].place + kWidth - 1, stores);
     const RowTerms& terms = visits[visit];
     const RowLanes row{splat(terms.scale), splat_word(terms.limits), splat(terms.depression)};
     SynapseLanes lanes{hn::Load(kWord, block.targets[index]), block.records[index], block.weights[index],
@@ -99,7 +102,7 @@ HWY_NOINLINE void find_steps(const Kernel kernel, const BulkJob& job, Block& blo
     lanes.eligibilities = floats_in(before);
     const auto [step, unknown] = kernel(row, lanes);
     block.steps[index++] = hn::IfThenElse(unknown, splat(kUnknown), step);
-    if (!kHasEligibilities || !job.stores) continue;
+    if (!kHasEligibilities || !stores) continue;
     const Mask known = hn::AndNot(unknown, hn::FirstN(kFloat, size));
     const Words after = hn::BitCast(kWord, lanes.eligibilities);
     store_first(either(known, after, before), size, eligibilities + place);
@@ -146,7 +149,7 @@ HWY_NOINLINE void take_steps(const BulkJob& job, Block& block, Words& total) {
 
 HWY_NOINLINE void send_block(const BulkJob& job, Block& block) {
   const NeuronRange wanted = job.sent->wanted();
-  const bool are_all_wanted = wanted.size() == job.slots.size();
+  const bool are_all_wanted = job.sent->wants_all();
   SentWeights& sent = *job.sent;
   std::uint64_t events = 0;
   for (std::size_t index = 0; !are_all_wanted && index < block.vectors.size(); ++index) {
@@ -178,12 +181,12 @@ HWY_NOINLINE std::uint32_t visit_subrows(const Kernel& kernel, const BulkJob& jo
   thread_local Appended<SynapseVector> memory;
   Appended<SynapseVector>& list = memory;
   const std::size_t visits = job.visits.size();
-  job.synapses.fetch_starts({job.firsts + std::min(kFetchedBefore, job.located),
-                             job.firsts + std::min(visits + kFetchedBefore, job.located)});
+  for (std::size_t visit = kFetchedBefore; visit < std::min(visits + kFetchedBefore, job.located); ++visit)
+    job.synapses.fetch_start(job.firsts[visit], job.ends[visit], job.stores);
   list_vectors(job, 0, visits, list);
   const std::size_t count = list.size();
-  for (std::size_t visit = visits; visit < std::min(2 * visits, job.located) && list.size() < count + kAhead;
-       ++visit)
+  for (std::size_t visit = visits;
+       visit < std::min(visits + kFetchedBefore, job.located) && list.size() < count + kAhead; ++visit)
     list_vectors(job, visit, visit + 1, list);
   list.end_at(std::fill_n(list.room_for(kAhead), kAhead, SynapseVector{}));
   const std::span<const SynapseVector> vectors = list.take();

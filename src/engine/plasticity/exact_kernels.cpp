@@ -16,13 +16,14 @@ namespace myelin::engine::HWY_NAMESPACE {
 inline constexpr hn::Half<decltype(kInt)> kFewInts;
 
 void read_neighbours(const PlasticSynapses& synapses, std::uint32_t first_slot, std::uint32_t* slots,
-                     const SynapseValues& values) {
+                     std::uint32_t* targets, const SynapseValues& values) {
   const std::size_t size = values.slots.size();
-  const std::uint16_t* targets = &synapses.targets[values.place];
+  const std::uint16_t* stored = &synapses.targets[values.place];
   const auto* whole = reinterpret_cast<const std::int32_t*>(&synapses.wide_weights[values.place]);
   double* weights = values.weights.data();
   for (std::size_t at = 0; at < size; at += kWidth) {
-    hn::StoreU(widened(targets + at) + splat_word(first_slot), kWord, slots + at);
+    hn::StoreU(widened(stored + at), kWord, targets + at);
+    hn::StoreU(widened(stored + at) + splat_word(first_slot), kWord, slots + at);
     const Ints some =
         hn::MaskedLoad(hn::FirstN(kInt, std::min<std::size_t>(size - at, kWidth)), kInt, whole + at);
     hn::StoreU(hn::PromoteTo(kDouble, hn::LowerHalf(some)), kDouble, weights + at);

@@ -33,9 +33,10 @@ struct Lessons {
 
 // Those that return a number have taken so many from the first, and have left the rest as they were.
 struct ExactKernels {
-  // For neighbours with two bytes for each target. `slots` are those of `values`.
+  // For neighbours with two bytes for each target. `slots` are those of `values`, and `targets` get the same
+  // less the first.
   void (*read)(const PlasticSynapses& synapses, std::uint32_t first_slot, std::uint32_t* slots,
-               const SynapseValues& values);
+               std::uint32_t* targets, const SynapseValues& values);
   // Rounds their weights into `rounded`, and returns the checksum. `weights` and `eligibilities` get them
   // too, unless they are null.
   std::uint32_t (*write)(const SynapseValues& values, std::uint32_t seed, std::uint32_t* rounded,

@@ -61,7 +61,14 @@ void Pairing::close(Tick tick) {
   }
   const Tick fired = untraced_ - 1;
   const double rise = precision_.rounded(fired < origin_ ? minus_(1) : 1 / minus_(fired - origin_));
-  for (const std::uint32_t target : feed_.fired(fired))
+  const std::span<const std::uint32_t> targets = feed_.fired(fired);
+  for (const std::uint32_t target : targets) {
+    const std::size_t index = first_own_ + target;
+    prefetch_to_write(&traces_[index * precision_.width()]);
+    if (records_.size() > 0) prefetch_to_write(&records_[index]);
+    if (lists_) prefetch_to_write(lists_->layer(0) + index);
+  }
+  for (const std::uint32_t target : targets)
     set_trace(first_own_ + target, trace(first_own_ + target) + rise);
 }
 

@@ -40,7 +40,6 @@ struct PlasticProjection::Scratch {
 
   WorkingCopy copy;
   Appended<std::uint32_t> leftovers;
-  std::vector<std::uint32_t> zeros;
   std::vector<double> discarded;
   std::vector<Synapse> synapses;
 };
@@ -180,7 +179,8 @@ Tally PlasticProjection::visit(std::uint32_t strip, NeuronRange rows, const Stri
     return tally;
   }
   std::optional<SentWeights> adder;
-  SentWeights* const sent = sums == nullptr ? nullptr : &adder.emplace(*sums);
+  SentWeights* const sent =
+      sums == nullptr ? nullptr : &adder.emplace(*sums, synapses_.slots_of_strip(strip));
   const auto take = [&](auto way, NeuronRange kind, SentWeights* to) {
     if (!is_empty(overlap(rows, kind)))
       tally.checksum += (this->*way)(strip, overlap(rows, kind), to, scratch);
@@ -238,10 +238,12 @@ std::uint32_t PlasticProjection::visit_exactly(std::uint32_t strip, NeuronRange 
   const std::uint32_t* ends = plan_->places_in(strip + 1);
   std::uint32_t checksum = 0;
   for (std::uint32_t visit = rows.first, fetched = rows.first; visit < rows.last; ++visit) {
-    if ((visit - rows.first) % kRowsInBulk == 0)
-      synapses_.fetch_starts({firsts + fetched, firsts + std::min(fetched + kRowsInBulk, rows.last)});
+    if ((visit - rows.first) % kRowsInBulk == 0) {
+      for (std::uint32_t later = fetched; later < std::min(fetched + kRowsInBulk, rows.last); ++later)
+        synapses_.fetch_start(firsts[later], ends[later], stores_);
+    }
     for (; fetched < std::min(visit + kFetchedAhead, rows.last); ++fetched)
-      synapses_.fetch(firsts[fetched], ends[fetched]);
+      synapses_.fetch(firsts[fetched], ends[fetched], stores_);
     const Subrow subrow{plan_->rows[visit].row, strip, firsts[visit], ends[visit] - firsts[visit]};
     if (subrow.size > 0) checksum += update(visit, scratch.copy.read(synapses_, subrow), sent, scratch);
   }
@@ -269,22 +271,19 @@ std::uint32_t PlasticProjection::update(std::uint32_t visit, const SynapseValues
   const std::uint32_t seed = plan_->terms.rows[visit].seed;
   follow(stretch, values, scratch, [&] {
     if (sent == nullptr) return;
-    if (spec_.changes_weights())
-      return void(scratch.copy.write(synapses_, seed, WorkingCopy::Kept::kNothing, sent));
-    scratch.zeros.resize(values.slots.size());
-    sent->add_wanted(values.slots, scratch.zeros.data());  // since release() has it
+    scratch.copy.write(synapses_, seed, WorkingCopy::Kept::kNothing);
+    scratch.copy.send(*sent, !spec_.changes_weights());  // in which case release() has it
   });
   if (!spec_.changes_weights()) rule_->release(stretch, values, stores_);
-  return write(seed, sent, scratch);
+  const std::uint32_t checksum = write(seed, scratch);
+  if (sent != nullptr) scratch.copy.send(*sent);
+  return checksum;
 }
 
-std::uint32_t PlasticProjection::write(std::uint32_t seed, SentWeights* sent, Scratch& scratch) {
+std::uint32_t PlasticProjection::write(std::uint32_t seed, Scratch& scratch) {
   using enum WorkingCopy::Kept;
-  return scratch.copy.write(synapses_, seed,
-                            !stores_                  ? kNothing
-                            : spec_.changes_weights() ? kAll
-                                                      : kChecksum,
-                            sent);
+  const WorkingCopy::Kept kept = spec_.changes_weights() ? kAll : kChecksum;
+  return scratch.copy.write(synapses_, seed, stores_ ? kept : kNothing);
 }
 
 std::uint32_t PlasticProjection::amend_source(NeuronId source, Scratch& scratch) {
@@ -300,7 +299,7 @@ std::uint32_t PlasticProjection::amend_source(NeuronId source, Scratch& scratch)
       if (subrow.size == 0) continue;
       const SynapseValues& values = scratch.copy.read(synapses_, subrow);
       follow(stretch, values, scratch, [] {});
-      checksum += write(~dither_seed(row, tick_), nullptr, scratch);
+      checksum += write(~dither_seed(row, tick_), scratch);
       for (const std::uint32_t slot : values.slots)
         scratch.synapses.push_back(
             {source, slot - shape.targets.first, 0, static_cast<std::uint16_t>(stretch.delay)});

@@ -98,7 +98,7 @@ class PlasticProjection {
   std::uint32_t visit_exactly(std::uint32_t strip, NeuronRange rows, SentWeights* sent, Scratch& scratch);
   // Of the synapses that `scratch` has read.
   std::uint32_t update(std::uint32_t visit, const SynapseValues& values, SentWeights* sent, Scratch& scratch);
-  std::uint32_t write(std::uint32_t seed, SentWeights* sent, Scratch& scratch);
+  std::uint32_t write(std::uint32_t seed, Scratch& scratch);
   std::uint32_t amend_source(NeuronId source, Scratch& scratch);
 
   const std::uint32_t index_;

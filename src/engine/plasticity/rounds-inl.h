@@ -61,12 +61,20 @@ class Rounds {
     std::size_t place = kFirstPlace;
     while (place < places_ && is_any_after(newest_[place / 4], place % 4, after)) ++place;
     while (place-- > kFirstPlace) {
+      const std::int64_t* words = words_[place / 4];
+      const auto lanes_of = [&](Longs times) MYELIN_INLINE {
+        return hn::AndNot(exceeds(times, longs(last)), exceeds(times, longs(after)));
+      };
+      // They are listed first, since no branch could foresee which vectors have a spike.
+      std::array<std::uint32_t, kTile / kDoubles> busy;
+      std::size_t count = 0;
       for (std::size_t at = 0, size = size_; at < size; at += kDoubles) {
-        const Longs times = time_in(hn::Load(kLong, &words_[place / 4][at]), place % 4);
-        const DoubleMask lanes = hn::AndNot(exceeds(times, longs(last)), exceeds(times, longs(after)));
-        // In the last rounds few vectors are empty, and none can be foreseen.
-        if (place >= kFirstPlace + 2 && hn::AllFalse(kDouble, lanes)) continue;
-        visit(at, lanes, times);
+        busy[count] = at;
+        count += hn::AllFalse(kDouble, lanes_of(time_in(hn::Load(kLong, words + at), place % 4))) ? 0 : 1;
+      }
+      for (const std::uint32_t at : std::span(busy).first(count)) {
+        const Longs times = time_in(hn::Load(kLong, words + at), place % 4);
+        visit(at, lanes_of(times), times);
       }
     }
   }

@@ -8,8 +8,10 @@ namespace myelin::engine {
 // sum, but that of another part's target may only get 0.
 class SentWeights {
  public:
-  explicit SentWeights(const StripSums& to) : to_(to) {}
+  SentWeights(const StripSums& to, NeuronRange slots)
+      : to_(to), wants_all_(to.wanted.size() == slots.size()) {}
 
+  bool wants_all() const { return wants_all_; }
   NeuronRange wanted() const { return {to_.wanted.first - to_.first_slot, to_.wanted.last - to_.first_slot}; }
   // The caller counts these, and has made the unwanted ones 0.
   template <std::size_t kCount>
@@ -23,18 +25,20 @@ class SentWeights {
         carry(targets[index]);
     }
   }
-  void add_wanted(std::span<const std::uint32_t> slots, const std::uint32_t* weights) {
-    const std::uint32_t first_slot = to_.first_slot;
+  // This counts them itself, and makes the unwanted ones 0.
+  void add_wanted(std::span<const std::uint32_t> targets, std::uint32_t* weights) {
+    const std::size_t count = targets.size();
     const NeuronRange own = wanted();
-    std::uint64_t count = 0;
-    for (const std::uint32_t slot : slots) {
-      const std::uint32_t target = slot - first_slot;
-      const std::uint32_t is_wanted = target - own.first < own.size() ? 1 : 0;
-      const std::uint32_t weight = *weights++ * is_wanted;
-      add<1>(&target, &weight);
-      count += is_wanted;
+    std::size_t unwanted = 0;
+    for (std::size_t index = wants_all_ ? count : 0; index < count; ++index) {
+      const std::uint32_t is_wanted = targets[index] - own.first < own.size() ? 1 : 0;
+      weights[index] *= is_wanted;
+      unwanted += 1 - is_wanted;
     }
-    events += count;
+    std::size_t index = 0;
+    for (; index + 4 <= count; index += 4) add<4>(&targets[index], weights + index);
+    for (; index < count; ++index) add<1>(&targets[index], weights + index);
+    events += count - unwanted;
   }
 
   std::uint64_t events = 0;
@@ -46,6 +50,7 @@ class SentWeights {
   }
 
   const StripSums to_;
+  const bool wants_all_;
 };
 
 }  // namespace myelin::engine

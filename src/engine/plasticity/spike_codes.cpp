@@ -76,7 +76,7 @@ void SpikeCodes::record(Tick tick) {
   set_value(tick);
   const std::uint16_t newest = code(tick);
   const std::span<const std::uint32_t> fired = feed_.fired(tick);
-  for (const std::uint32_t target : fired) __builtin_prefetch(&records_[first_own_ + target], 1);
+  for (const std::uint32_t target : fired) prefetch_to_write(&records_[first_own_ + target]);
   for (const std::uint32_t target : fired) {
     auto& spikes = records_[first_own_ + target].spikes;
     spikes = {newest, spikes[0], spikes[1], spikes[2], spikes[3], spikes[4]};

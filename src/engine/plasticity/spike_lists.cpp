@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "engine/prefetch.h"
+
 namespace myelin::engine {
 namespace {
 
@@ -25,10 +27,14 @@ void SpikeLists::clear(Tick tick) {
 // Times under the step become 0.
 void SpikeLists::move_base() {
   base_ += kBaseStep;
-  for (std::size_t index = 1; index < 2 * layers_.size(); ++index) {
-    for (Block& block : std::span(layers_[index / 2].data(), layers_.front().size())) {
-      std::uint64_t& word = block.words[index % 2];
-      word &= (word >> 15U & 0x0001'0001'0001'0001U) * (kBaseStep - 1);
+  const auto lower = [](std::uint64_t& word) {
+    word &= (word >> 15U & 0x0001'0001'0001'0001U) * (kBaseStep - 1);
+  };
+  for (Buffer<Block>& blocks : layers_) {
+    const bool has_traces = &blocks == layers_.data();
+    for (Block& block : std::span(blocks.data(), blocks.size())) {
+      if (!has_traces) lower(block.words[0]);
+      lower(block.words[1]);
     }
   }
 }
@@ -36,7 +42,7 @@ void SpikeLists::move_base() {
 void SpikeLists::add(std::uint32_t first, std::span<const std::uint32_t> fired, Tick tick) {
   if (time_of(tick) > UINT16_MAX) move_base();
   const auto forgotten = static_cast<std::uint64_t>(std::max<Tick>(time_of(tick - depth_ - 1), 0));
-  for (const std::uint32_t neuron : fired) __builtin_prefetch(layer(0) + first + neuron, 1);
+  for (const std::uint32_t neuron : fired) prefetch_to_write(layer(0) + first + neuron);
   for (const std::uint32_t neuron : fired) {
     std::uint64_t time = time_of(tick);
     for (std::size_t index = 1; time > forgotten && index < 2 * kMostLayers; ++index) {

@@ -24,6 +24,11 @@ struct Subrow {
   std::uint32_t size;
 };
 
+// Neighbouring subrows share cache lines, and other threads write them.
+[[gnu::always_inline]] inline void ask_for(const void* line, bool to_write) {
+  to_write ? prefetch_to_write(line) : __builtin_prefetch(line);
+}
+
 // Synapses lie row by row, so that a spike reads and writes one run of memory. A weight is a size, in whole
 // numbers up to `full`.
 struct PlasticSynapses {
@@ -78,23 +83,29 @@ struct PlasticSynapses {
   void set_nearest(std::uint32_t place, double weight) {
     set_weight(place, std::clamp<double>(weight + 0.5, least, full));
   }
-  // A prefetch that misses the TLB holds up all behind it, so the first lines of many subrows come together.
-  [[gnu::always_inline]] void fetch_starts(std::span<const std::uint32_t> places) const {
-    for (const std::size_t place : places) {
-      __builtin_prefetch(targets.data() + place);
-      are_narrow() ? __builtin_prefetch(narrow_weights.data() + place)
-                   : __builtin_prefetch(wide_weights.data() + place);
-      if (eligibilities.data() != nullptr)
-        __builtin_prefetch(eligibilities.data() + place * precision.width());
-    }
+  // These ask for a subrow's memory, and do not wait for it. A prefetch that misses the TLB holds up all
+  // behind it, so the first lines of many subrows should come together.
+  [[gnu::always_inline]] void fetch_start(std::uint32_t first, std::uint32_t end, bool to_write) const {
+    // No branch could foresee the empty ones, so they ask for a line that this thread has.
+    const auto own = std::bit_cast<std::uintptr_t>(__builtin_frame_address(0));
+    const std::uintptr_t if_filled = -std::uintptr_t{first != end};
+    const auto ask = [&](const auto& column, std::size_t index, bool writing) __attribute__((always_inline)) {
+      const auto line = std::bit_cast<std::uintptr_t>(&column[index]);
+      ask_for(std::bit_cast<const void*>(own + ((line - own) & if_filled)), writing);
+    };
+    ask(targets, first, false);
+    are_narrow() ? ask(narrow_weights, first, to_write) : ask(wide_weights, first, to_write);
+    if (eligibilities.data() != nullptr) ask(eligibilities, first * precision.width(), to_write);
   }
-  // Asks for the memory of some places, and does not wait for it.
-  [[gnu::always_inline]] void fetch(std::uint32_t first, std::uint32_t end) const {
-    const auto ask = [](const void* line) __attribute__((always_inline)) { __builtin_prefetch(line); };
-    for_each_line(targets.data() + first, end - first, ask);
-    if (!are_narrow()) for_each_line(wide_weights.data() + first, end - first, ask);
-    if (eligibilities.data() != nullptr)
-      for_each_line(&eligibilities[first * precision.width()], (end - first) * precision.width(), ask);
+  [[gnu::always_inline]] void fetch(std::uint32_t first, std::uint32_t end, bool to_write) const {
+    const auto ask = [&](const auto& column, std::size_t each, bool writing) __attribute__((always_inline)) {
+      if (column.data() == nullptr) return;
+      for_each_line(&column[first * each], (end - first) * each,
+                    [&](const void* line) __attribute__((always_inline)) { ask_for(line, writing); });
+    };
+    ask(targets, 1, false);
+    ask(wide_weights, 1, to_write);
+    ask(eligibilities, precision.width(), to_write);
   }
   // Overwrites `listed` with the slots of the subrow's targets.
   void list_targets(const Subrow& subrow, std::vector<std::uint32_t>& listed) const;

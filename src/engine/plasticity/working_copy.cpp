@@ -31,14 +31,16 @@ const SynapseValues& WorkingCopy::fill(const PlasticSynapses& synapses, const Su
   const std::span<std::uint32_t> slots = room_in(slots_, some.size);
   values_ = {slots, room_in(weights_, some.size),
              room_in(eligibilities_, synapses.eligibilities.data() == nullptr ? 0 : some.size), some.first};
-  first_slot_ = synapses.slots_of_strip(some.strip).first;
+  std::uint32_t* const targets = room_in(targets_, some.size).data();
+  const std::uint32_t first_slot = synapses.slots_of_strip(some.strip).first;
   const bool is_usual = places_.empty() && !synapses.precision.is_single() && !synapses.has_far_targets();
   kernels_ = is_usual ? exact_kernels() : nullptr;
   if (kernels_ != nullptr) {
-    kernels_->read(synapses, first_slot_, slots.data(), values_);
+    kernels_->read(synapses, first_slot, slots.data(), targets, values_);
   } else {
     for (std::size_t index = 0; index < some.size; ++index) {
-      slots[index] = first_slot_ + synapses.target(place_of(index));
+      targets[index] = synapses.target(place_of(index));
+      slots[index] = first_slot + targets[index];
       values_.weights[index] = synapses.weight(place_of(index));
     }
     for (std::size_t index = 0; double& eligibility : values_.eligibilities)
@@ -49,8 +51,7 @@ const SynapseValues& WorkingCopy::fill(const PlasticSynapses& synapses, const Su
   return values_;
 }
 
-std::uint32_t WorkingCopy::write(PlasticSynapses& synapses, std::uint32_t seed, Kept kept,
-                                 SentWeights* sent) {
+std::uint32_t WorkingCopy::write(PlasticSynapses& synapses, std::uint32_t seed, Kept kept) {
   const std::size_t size = values_.slots.size();
   std::uint32_t* const rounded = room_in(rounded_, size).data();
   const bool keeps_eligibilities = kept == Kept::kAll && !values_.eligibilities.empty();
@@ -71,8 +72,13 @@ std::uint32_t WorkingCopy::write(PlasticSynapses& synapses, std::uint32_t seed, 
     synapses.precision.set(synapses.eligibilities, place_of(index), values_.eligibilities[index]);
     checksum += checksum_of(synapses.precision.bits_of(values_.eligibilities[index]), ~dither);
   }
-  if (sent != nullptr) sent->add_wanted(values_.slots, rounded);
   return kept == Kept::kNothing ? 0 : checksum;
+}
+
+void WorkingCopy::send(SentWeights& sent, bool zeros) {
+  const std::span<std::uint32_t> weights = room_in(rounded_, values_.slots.size());
+  if (zeros) std::ranges::fill(weights, 0);
+  sent.add_wanted(room_in(targets_, weights.size()), weights.data());
 }
 
 }  // namespace myelin::engine

@@ -14,8 +14,10 @@ class WorkingCopy {
 
   // What of them is put back. Unless it is nothing, there is a checksum.
   enum class Kept : std::uint8_t { kNothing, kChecksum, kAll };
-  // Rounds the weights, gives them to `sent` if there is one, and returns the checksum.
-  std::uint32_t write(PlasticSynapses& synapses, std::uint32_t seed, Kept kept, SentWeights* sent);
+  // Rounds the weights, and returns the checksum.
+  std::uint32_t write(PlasticSynapses& synapses, std::uint32_t seed, Kept kept);
+  // What was last rounded, or zeros.
+  void send(SentWeights& sent, bool zeros = false);
 
  private:
   const SynapseValues& fill(const PlasticSynapses& synapses, const Subrow& some);
@@ -25,9 +27,9 @@ class WorkingCopy {
 
   SynapseValues values_;
   std::span<const std::uint32_t> places_;  // none for neighbours
-  std::uint32_t first_slot_ = 0;
   const ExactKernels* kernels_ = nullptr;  // if they can read and write these
   std::vector<std::uint32_t> slots_;
+  std::vector<std::uint32_t> targets_;  // the same, counting from the strip's first
   std::vector<double> weights_;
   std::vector<double> eligibilities_;
   std::vector<std::uint32_t> rounded_;
