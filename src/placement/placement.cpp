@@ -143,6 +143,7 @@ class Planner {
     double strain = 0;    // as paced_ms() gives it
     double messages = 0;  // that a node sends in a tick
     bool fits = true;     // in their memory
+    bool crowded = false;
   };
 
   Draft draft_among(const std::vector<NodeId>& candidates) const {
@@ -214,7 +215,20 @@ class Planner {
       least_strain = std::min(least_strain, fuller.strain);
       best = std::move(fuller);
     }
-    return best;
+    return best.crowded && best.strain > 1 ? fullest_if_quicker(std::move(best), pairs) : best;
+  }
+
+  // A run that its messages keep from real time has no use for room to spare.
+  Draft fullest_if_quicker(Draft best, std::vector<Pair> pairs) const {
+    if (problem_.options.fill == Fill::kEven || pinned()) return best;
+    while (pairs.size() > 1) {
+      const std::size_t fewer = evenly_filled(pairs.size() - 1);
+      if (!have_room(std::span(pairs).first(fewer), peak_work(), 1)) break;
+      pairs.resize(fewer);
+    }
+    if (nodes_in(pairs).size() >= nodes_in(best.homes).size()) return best;
+    Draft fullest = draft_on(pairs, true);
+    return fullest.fits && fullest.strain < best.strain ? fullest : best;
   }
 
   // Ever fewer of the best pairs, for as long as they have room.
@@ -323,7 +337,8 @@ class Planner {
     const Problem timed = with_best_timetable(problem_, homes);
     const Arrangement whole(timed, homes, nodes_in(pairs));
     return {homes, paced_ms(problem_.costs, pace_by_phase(timed, homes)), mean_messages(whole),
-            std::ranges::all_of(nodes_in(pairs), [&](NodeId node) { return whole.overfill(node) == 0; })};
+            std::ranges::all_of(nodes_in(pairs), [&](NodeId node) { return whole.overfill(node) == 0; }),
+            is_crowded(Arrangement(problem_, homes, nodes_in(pairs)))};
   }
 
   std::vector<Pair> with_pins(std::vector<Pair> homes) const {
