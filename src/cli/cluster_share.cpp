@@ -110,6 +110,7 @@ void keep_best_nodes(ClusterFile& cluster, const Model& model, const Costs& cost
   if (cluster.exclusive && !machines.nodes) return;
   const Demand demand = as_asked(demand_of(costs, machines.copies), cluster, model, machines);
   std::vector<NodeState> states;
+  states.reserve(cluster.nodes.size());
   for (const NodeSpec& node : cluster.nodes)
     states.push_back(node.conditions.measured() ? NodeState::kFree : NodeState::kSilent);
   keep_only(choose_among(cluster.nodes, states, demand).nodes, cluster);

@@ -36,9 +36,9 @@ class Member final : public ReplicatedLog {
   void set_patience(Nanos silence) override;
   void hurry(Nanos silence) override;
   void retire(NodeId node) override { retired_.push_back(node); }
-  void add_nodes(std::vector<std::string> names) override {
+  void add_nodes(const std::vector<std::string>& names) override {
     options_.nodes = names.size();
-    options_.names = std::move(names);
+    options_.names = names;
   }
   void store_commit_mark() override { disk_.store_commit_mark(log_); }
   bool owes_commit_mark() const override { return disk_.owes_commit_mark(log_); }

@@ -93,7 +93,7 @@ class ReplicatedLog {
   // The operator has taken this node out of the cluster, so an election does not wait for it.
   virtual void retire(NodeId node) = 0;
   // Nodes have joined the run, and these are the names of all.
-  virtual void add_nodes(std::vector<std::string> /*names*/) {}
+  virtual void add_nodes(const std::vector<std::string>& /*names*/) {}
 };
 
 // For the disk of a new run's node, before anything else of the run is on it: as a member it then has an
