@@ -8,7 +8,7 @@
 #include <hwy/foreach_target.h>
 
 #include "engine/cell_calm-inl.h"
-#include "engine/prefetch.h"
+#include "engine/state_prefetch.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
@@ -54,15 +54,15 @@ class Cells {
             kHasAlpha<Equations> ? state(alpha_inhibition_) : splat(0)};
   }
   HWY_INLINE void prefetch_ahead(std::uint32_t slot) const {
-    prefetch_next_page(v_ + slot);
-    prefetch_next_page(excitation_ + slot);
-    prefetch_next_page(inhibition_ + slot);
-    if constexpr (kAdapts) prefetch_next_page(adaptation_ + slot);
+    ahead_(v_ + slot);
+    ahead_(excitation_ + slot);
+    ahead_(inhibition_ + slot);
+    if constexpr (kAdapts) ahead_(adaptation_ + slot);
     if constexpr (kHasAlpha<Equations>) {
-      prefetch_next_page(alpha_excitation_ + slot);
-      prefetch_next_page(alpha_inhibition_ + slot);
+      ahead_(alpha_excitation_ + slot);
+      ahead_(alpha_inhibition_ + slot);
     }
-    if (currents_.mask != 0) prefetch_next_page(currents_.at(slot));
+    if (currents_.mask != 0) ahead_(currents_.at(slot));
   }
   template <class Write>
   HWY_INLINE void store(const Neurons& n, const Write& write) const {
@@ -93,6 +93,7 @@ class Cells {
   Column currents_;
   Terms<Column> columns_;
   Terms<float> shared_;
+  StatePrefetch ahead_;
 };
 
 struct Adjacent {

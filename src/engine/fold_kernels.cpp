@@ -4,8 +4,8 @@
 #define HWY_TARGET_INCLUDE "engine/fold_kernels.cpp"
 #include <hwy/foreach_target.h>
 
-#include "engine/prefetch.h"
 #include "engine/simd-inl.h"
+#include "engine/state_prefetch.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
@@ -47,8 +47,9 @@ void join(NeuronRange slots, SumsView from, SumsView to, std::vector<std::uint32
 
 template <bool kClears>
 HWY_NOINLINE void add_floats(NeuronRange slots, SumsView from, float unit, float* inputs) {
+  StatePrefetch ahead;
   for_each_vector(slots, [=](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
-    prefetch_next_page(inputs + slot);
+    ahead(inputs + slot);
     const Floats sums = as_floats(read<kClears>(from, slot, lanes));
     lanes.store(hn::Load(kFloat, inputs + slot) + sums * splat(unit), inputs + slot);
   });

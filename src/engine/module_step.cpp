@@ -11,6 +11,7 @@
 #include "engine/module_engine.h"
 #include "engine/numerics.h"
 #include "engine/own/own_cells.h"
+#include "engine/state_prefetch.h"
 
 namespace myelin::engine {
 namespace {
@@ -204,6 +205,7 @@ void ModuleEngine::advance(Tick tick, Slice& slice, NeuronRange together, Worksp
 
 void ModuleEngine::advance_round(Slice& slice) {
   const FloatMode mode;
+  const StatePrefetch::Nearby nearby;
   const Tick tick = tick_;
   Harvest& harvest = slice.harvests[tick % 2];
   if (step_ == 0) {

@@ -7,8 +7,8 @@
 #include <hwy/foreach_target.h>
 
 #include "engine/generator-inl.h"
-#include "engine/prefetch.h"
 #include "engine/slot_layout.h"
+#include "engine/state_prefetch.h"
 #include "engine/synapse_draw-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -42,6 +42,7 @@ HWY_NOINLINE void count_events(const PoissonTable& table, const Key& key, Step s
   std::memcpy(small, entries, sizeof small);
   const Words low_bits = hn::Set(kWord, table.entries.size() - 1);
   const Words least = hn::Set(kWord, kSmall ? 0 : table.least);
+  StatePrefetch ahead;
   alignas(64) std::uint32_t drawn[PoissonTable::kMostDraws][kChunk];
   for_each_chunk(slots, [&](NeuronRange part, std::uint32_t first) MYELIN_INLINE {
     for (std::uint32_t draw = 0; draw < draws; ++draw)
@@ -54,7 +55,7 @@ HWY_NOINLINE void count_events(const PoissonTable& table, const Key& key, Step s
                                    : hn::GatherIndex(kWord, entries, hn::BitCast(kInt, words & low_bits));
         count += hn::Min(words, entry) & low_bits;
       }
-      prefetch_next_page(inputs + slot);
+      ahead(inputs + slot);
       lanes.store(hn::Load(kFloat, inputs + slot) + as_floats(count) * splat(weight), inputs + slot);
     });
   });

@@ -28,7 +28,7 @@ void Crew::begin(unsigned threads) {
 
 void Crew::invite(Nanos now) {
   invited_at_ = now;
-  invited_ = wanted_;
+  invited_ = wanted_.load();
   if (const unsigned missing = vacancies()) host_.wake(missing);
 }
 
@@ -91,8 +91,9 @@ bool Crew::try_share(std::uint64_t loop, std::size_t share) {
 // from their ends. Returns how many it did.
 unsigned Crew::work(std::uint64_t loop, unsigned seat) {
   const std::size_t shares = loop & kShareMask;
-  const std::size_t first = (shares * seat + width() - 1) / width();
-  const std::size_t last = (shares * (seat + 1) + width() - 1) / width();
+  const unsigned seats = std::max(wanted_.load(), seat) + 1;
+  const std::size_t first = (shares * seat + seats - 1) / seats;
+  const std::size_t last = (shares * (seat + 1) + seats - 1) / seats;
   unsigned done = 0;
   for (std::size_t share = first; share < last; ++share) done += try_share(loop, share) ? 1 : 0;
   for (std::size_t back = 1; back <= shares - (last - first); ++back)
@@ -122,8 +123,9 @@ bool Crew::keep_own_core(unsigned seat) {
 
 // Or 0 if none is free.
 unsigned Crew::take_seat(unsigned thread) {
-  for (unsigned tried = 0; tried + 1 < width(); ++tried) {
-    const unsigned seat = 1 + (thread + tried) % (width() - 1);
+  const unsigned wanted = wanted_;
+  for (unsigned tried = 0; tried < wanted; ++tried) {
+    const unsigned seat = 1 + (thread + tried) % wanted;
     if (!seats_[seat].taken && !seats_[seat].taken.exchange(true)) return seat;
   }
   return 0;
@@ -135,7 +137,8 @@ void Crew::help(unsigned thread, const std::function<bool()>& has_better_to_do) 
   ++helpers_;
   std::uint64_t seen = 0;
   Nanos idle_since = host_.now();
-  for (Nanos now = idle_since, looked_around = now; keep_own_core(seat); now = host_.now()) {
+  for (Nanos now = idle_since, looked_around = now; seat <= wanted_ && keep_own_core(seat);
+       now = host_.now()) {
     if (const std::uint64_t loop = loop_; std::exchange(seen, loop) != loop) {
       const unsigned done = work(loop, seat);
       idle_since = host_.now();

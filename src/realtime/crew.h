@@ -54,6 +54,7 @@ class Crew final : public Parallel {
   std::vector<Cell> claims_;
 
   alignas(64) std::atomic<std::uint64_t> loop_ = 0;  // its number, and below that how many shares it has
+  std::atomic<unsigned> wanted_ = 0;                 // helpers
   const std::function<void(std::size_t)>* body_ = nullptr;
   std::size_t count_ = 0;
 
@@ -68,8 +69,7 @@ class Crew final : public Parallel {
   std::atomic<unsigned> cores_ = width();  // or fewer, once a helper has found none left
 
   // The leader's own.
-  alignas(64) unsigned wanted_ = 0;
-  std::uint32_t left_to_helpers_ = 0;
+  alignas(64) std::uint32_t left_to_helpers_ = 0;
   Nanos invited_at_ = 0;
   Nanos waited_ = 0;
 };

@@ -198,7 +198,10 @@ void Pipeline::work(Task& task, const RunView& view) {
 
 void Pipeline::run_whole(const Task& task) {
   if (!crew_ || tick_cost() < kShortTask) return stepper_->run(task.stop);
-  crew_->begin(std::min<Nanos>(tick_cost() / kWorthAHelper, crew_->width()));
+  const auto worth = static_cast<std::size_t>(std::min<Nanos>(tick_cost() / kWorthAHelper, crew_->width()));
+  // With nearly a thread for each slice, the odd slices would only move from cache to cache.
+  const std::size_t slices = slices_.size();
+  crew_->begin(worth >= slices ? slices : std::min(worth, (slices + 1) / 2));
   stepper_->run(task.stop, *crew_);
   times_[task.tick % 2].thread_time += crew_->end();
 }
