@@ -9,9 +9,9 @@ of 25 lines that shares nothing with the engine: double precision, the Mersenne 
 | Hz, mean ± deviation over seeds | Seeds | L5E | L6I |
 |---|---|---|---|
 | NEST, as kept | 7 | 7.53 ± 0.10 | 7.824 ± 0.008 |
-| NEST, fresh | 5 | 7.58 ± 0.06 | 7.832 ± 0.009 |
+| NEST, fresh | 8 | 7.56 ± 0.06 | 7.828 ± 0.009 |
 | the plain simulator | 24 | 7.62 ± 0.11 | 7.835 ± 0.012 |
 | Myelin, fresh | 60 | 7.60 ± 0.12 | 7.830 ± 0.012 |
 
-Myelin is within one standard error of both fresh samples. Its first sixteen seeds were high, and NEST's first seven low. Our wrong guess was that a second run
+With the pooled deviation, Myelin is within about one standard error of both fresh samples. Its first sixteen seeds were high, and NEST's first seven low. Our wrong guess was that a second run
 with 7.66, slowed tenfold, confirmed a bias: that is half a deviation from the mean.

@@ -70,6 +70,5 @@ At a step of 1 ms nothing changed. `region` took 0.71, 0.84 and 0.75 in the rele
 
 ## For a faster delivery
 
-`module_step.cpp` asks `Delivery` only to open a step, do its pieces, deliver to a band and restore itself. It learns of spikes from `History` alone, and none of it is in a checkpoint.
-So buckets by band and step can replace it behind those calls. Which synapses a redrawn rule makes depends on the bundle's shape, though: on its strips, and on whether it is queued.
+[Rounds and buckets](rounds-and-buckets.md) came next. Which synapses a redrawn rule makes depends on the bundle's shape, though: on its strips, and on whether it is queued.
 A delivery that changes that shape after a release needs a new numerics version.
