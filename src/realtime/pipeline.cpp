@@ -199,8 +199,9 @@ void Pipeline::work(Task& task, const RunView& view) {
 void Pipeline::run_whole(const Task& task) {
   if (!crew_ || tick_cost() < kShortTask) return stepper_->run(task.stop);
   const auto worth = static_cast<std::size_t>(std::min<Nanos>(tick_cost() / kWorthAHelper, crew_->width()));
-  // With nearly a thread for each slice, the odd slices would only move from cache to cache.
-  const std::size_t slices = slices_.size();
+  // With nearly a thread for each slice, the odd slices would only move from cache to cache. Learning has
+  // pieces for any number of threads.
+  const std::size_t slices = stepper_->engine().learnt().bytes() > 0 ? worth : slices_.size();
   crew_->begin(worth >= slices ? slices : std::min(worth, (slices + 1) / 2));
   stepper_->run(task.stop, *crew_);
   times_[task.tick % 2].thread_time += crew_->end();
