@@ -13,6 +13,7 @@ namespace {
 constexpr std::uint32_t kWidestStrip = 65'536;          // so that a stored target takes two bytes
 constexpr std::uint32_t kWidestRedrawnStrip = 262'144;  // so that the sums fit the second-level cache
 constexpr double kWorthwhileSubrow = 16;   // below this, finding a subrow costs more than the cache saves
+constexpr double kWorthwhileShuffle = 48;  // the same, where each subrow also has keys to draw
 constexpr double kLongSubrow = 96;         // from here on, halves of it cost about as much
 constexpr double kLeastSubrow = 1.5;       // below this, queuing is faster
 constexpr double kMostQueuedDegree = 256;  // above this, queues would take far more memory than the table
@@ -32,7 +33,8 @@ double choose_strips(Bundle& bundle, const SlotLayout& layout, double degree,
   const auto wants_more = [&] {
     if (2 * bundle.strip_width > kWidestStrip) return subrow() < kLeastSubrow;
     // The ends of all queues must stay in cache.
-    return subrow() < kWorthwhileSubrow || (bundle.is_queued() && !bundle.converges);
+    return subrow() < (bundle.is_shuffled() ? kWorthwhileShuffle : kWorthwhileSubrow) ||
+           (bundle.is_queued() && !bundle.converges);
   };
   while (wants_more() && bundle.strip_share() < 1 && 2 * bundle.strip_width <= widest) {
     bundle.strip_bands *= 2;

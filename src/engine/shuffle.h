@@ -33,7 +33,7 @@ struct Shuffle {
   static bool suits(const Projection& projection) {
     return projection.rule == Rule::kProbability && projection.probability < 1 &&
            projection.synapses() >= 65'536 && projection.to.size() >= kLeastPlaces / 2 &&
-           projection.max_delay - projection.min_delay < 512;
+           projection.max_delay - projection.min_delay < 256;
   }
   static std::uint32_t bits_for(std::uint32_t targets) {
     return std::bit_width((targets - 1) | (kLeastPlaces - 1));
