@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "engine/shuffle.h"
 #include "trial/pooling.h"
 
 namespace myelin::trial {
@@ -17,11 +18,15 @@ constexpr double kFewestKept = 20'000;
 
 // In redrawn synapses, which take about a nanosecond each.
 double building_work(const Model& model, const ModuleWiring& wired) {
+  constexpr double kShuffledWork = 3;
   constexpr double kStoredWork = 8;
   double work = 0;
   for (const std::uint32_t index : wired.projections) {
     const Projection& projection = model.projections[index];
-    work += projection.synapses() * (projection.is_redrawn() && !projection.plasticity ? 1 : kStoredWork);
+    const double each = projection.is_redrawn()              ? 1
+                        : engine::Shuffle::suits(projection) ? kShuffledWork
+                                                             : kStoredWork;
+    work += projection.synapses() * (projection.plasticity ? kStoredWork : each);
   }
   return work;
 }

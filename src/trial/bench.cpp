@@ -42,6 +42,9 @@ constexpr double kFewestTimedNeurons = 1000;
 // At a fine step a spike's synapses are spread over many delays, and an event may take this many times the
 // usual. That is allowed for at once, since building a large module only to give it up takes long too.
 constexpr double kFineStepWork = 16;
+// Both grow faster than a module, by these powers: it has more strips, and misses the cache more.
+constexpr double kTimeGrowth = 0.04;
+constexpr double kMemoryGrowth = 0.15;
 constexpr auto kGrace = std::chrono::seconds(5);
 constexpr double kBenchBytes = 3e6;  // that even the smallest module takes here, so they are not scaled up
 
@@ -241,6 +244,10 @@ class Bench {
     // So does a module that is larger than this.
     slice = std::llround(static_cast<double>(slice) * setting_.share);
     if (slice * kUsualThreads < all) slice = 0;
+    // And that looks its spikes up in pieces.
+    const Nanos in_pieces = std::llround(static_cast<double>(opening) * (1 - setting_.share));
+    opening -= in_pieces;
+    staged += in_pieces;
     const auto share = [&](Nanos time) { return static_cast<double>(time) / static_cast<double>(all); };
     const Nanos serial = is_plastic(rig_) ? opening + slice + closing : std::max({opening, slice, closing});
     timings.serial = std::min(timings.serial, share(serial));
@@ -461,10 +468,12 @@ std::vector<Timings> time_side_by_side(const std::vector<BenchJob>& jobs, Parall
   team.for_each(jobs.size(), [&](std::size_t index) { all[index] = time_on_bench(jobs[index], [] {}); });
   // They share pages, so each one's memory is what it gives back.
   std::vector<Timings> timings;
-  for (double before = allocated_bytes(); Timed & timed : all) {
+  for (Timed& timed : all) {
+    const double larger = 1 / jobs[timings.size()].setting.share;
+    for (double& cores : timed.timings.cores) cores *= std::pow(larger, kTimeGrowth);
+    const double before = allocated_bytes();
     timed.bench.reset();
-    timings.push_back(timed.with_bytes(before - allocated_bytes(), 0));
-    before = allocated_bytes();
+    timings.push_back(timed.with_bytes((before - allocated_bytes()) * std::pow(larger, kMemoryGrowth), 0));
   }
   return timings;
 }
