@@ -29,11 +29,11 @@ class Lockstep {
       sent_[link].resize(wiring_.links[link].reach + stride_);
   }
 
-  void step() { step({&outputs_, 1}); }
+  void step() { step_many({&outputs_, 1}); }
 
   // Up to stride() ticks, whose outputs go there and not to outputs(). Each module does them in a row, while
   // it is in cache.
-  void step(std::span<std::vector<TickOutput>> ticks) {
+  void step_many(std::span<std::vector<TickOutput>> ticks) {
     across_.for_each(engines_.size(), [&](std::size_t module) {
       for (Tick tick = tick_; std::vector<TickOutput> & outputs : ticks) {
         receive(module, tick);

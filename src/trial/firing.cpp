@@ -124,7 +124,7 @@ Firing observe_firing(const Model& model, const Segments& segments, Parallel& pa
     for (Tick tick = window.first; tick < window.first + window.ticks; ++tick) {
       if (observer.has_begun() && spent() >= longest) return std::move(observer).finish();
       const std::size_t slot = seen++ % outputs.size();
-      if (slot == 0) run.step(outputs);
+      if (slot == 0) run.step_many(outputs);
       // With too little time to let the start die away, the start is what there is to go by.
       const double weight = window.weight == 0 && 2 * spent() >= longest ? 1 : window.weight;
       if (weight > 0) observer.count(outputs[slot], tick, weight);
