@@ -1,0 +1,50 @@
+# Timetables, shared departures and rounds
+
+## The problem
+
+A link of reach 3 with a batch of 2 gains two ticks a hop: a receiver that knows tick 2j may compute 2j+3, but sends only up to 2j+2. Above 1.5 ms one way, such loops sent every tick instead,
+each module by itself. On 30 ordinary machines that gave `tight` 727 messages a tick and 1.43 s a second, against 1.27 with 271 messages on 16 of them.
+
+A hop of three ticks cannot take less than the transit and one tick of its senders, and each departure that is left out adds a step. With 1.55 ms of transit and steps of 0.55, that is about
+0.62, 0.77 and 0.91 s a second for three, two and one departures. Packets make the delay on real machines, so which is best depends on the placement. The plan therefore carries the number.
+
+## What a frame waits for
+
+These are from a throwaway **model** of 28 ordinary machines, whose delay grows with their packets. Its constants were chosen by hand from three runs of a cluster. Figures are s a second, and messages a tick:
+
+| departures | waits for | `tight` | on 20 machines | `lab` |
+|---|---|---|---|---|
+| batches of 2 | nothing | 1.16, 516 | 1.04, 316 | 0.70, 235 |
+| 3 | nothing | 2.06, 1,492 | 2.13, 1,192 | 0.75, 331 |
+| 3 | modules that have their inputs | 1.50, 999 | 1.20, 531 | 0.73, 315 |
+| 3 | all | 1.12, 668 | 0.92, 340 | 0.71, 303 |
+| 2 | those with inputs | 1.13, 591 | 0.99, 291 | 0.72, 263 |
+| 2 | all | 0.96, 445 | 0.90, 226 | 0.69, 255 |
+| 1 | all | 0.95, 222 | 1.01, 113 | 0.72, 209 |
+
+I had meant to wait only for modules that can run, since that needs no timer. The model says that it loses most of the gain, because a node's modules get their last inputs from different peers.
+So 16145f40 waited for all, for up to 1 ms. Where messages are nearly free, that **lost**: with `--link-delay 2+0.5` on one quiet machine, `tight` of 2,000 neurons took 1.09 to 1.10 against 1.03 to 1.04, for a third of the messages.
+In the simulation, waiting even for small modules that had their inputs cost 3 to 5%.
+
+So a frame waits for all only in a *crowded* plan: one for surveyed machines, on which that saves each node 7 messages a tick. Otherwise it waits only for large modules that have their inputs.
+
+`lab` took 0.79 against 0.67 in that series, and I blamed the wait. But the simulation showed only 0 to 6% from it, while eight placements from costs that differed by a tenth took 0.55 to 0.68.
+A run's pace is a hop over the mean reach of its worst cut loop, so it moves in steps, and each series had kept one placement. Pricing a timetabled link as if it gained 2.5 ticks gave 0.59 to 0.68, which is no better.
+
+## Messages in placement
+
+A hop cost 0.045 ms for each message a tick. Pings between idle machines took no longer at 6 packets a ms than at 0.6, and 0.9 ms longer each way at 20. So from the eleventh on they now cost twice that.
+The planner's own figure for `tight` on 16 machines had been about right. It never tried so few, since it fills nodes to three quarters at most. A crowded plan that misses real time now also tries the fewest nodes that hold its work.
+On three made-up surveys like that cluster's, at 1.3 cores a region, it expects 1.11 to 1.18 on 20 nodes with 333 messages, where it had 1.38 to 1.46 on 24 with 570. At 0.95 cores it expects 1.02 to 1.08. **None of this has run on separate machines.**
+
+## Fixed costs
+
+`lab` of 2,000 neurons on 5 nodes spent under a third of its time in the engine. The rest was waking, and lines of memory that moved between threads: 550 frames a tick, nearly all empty.
+
+- **A track keeps its newest empty ticks out of its store**, and a module takes all that a link has at once. Taking intake and pushing to tracks fell from 8% of the nodes' samples to 3%.
+- **Rounds.** Three ticks pass at a time, the last module to finish sends one message to each peer, and a long link is left out until it must go. They cost 1 ms of lead for one tick in three.
+  The first limit, a third of the threads with no margin, was just the load of a Zen 3, where messages fell only from 20 to 13.6 a tick.
+- **A member's copies wait while it only seals.** Its own thread had 1,500 turns a second and took 0.10 cores in user time, against 0.02 on other nodes.
+
+Not tried: one frame for each sender and node in place of each link, which changes subscriptions and logs; and a receiving thread that sleeps through packets until the next round, which samples cannot afford.
+
