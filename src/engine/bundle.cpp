@@ -19,7 +19,7 @@ constexpr double kLeastSubrow = 1.5;       // below this, queuing is faster
 constexpr double kMostQueuedDegree = 256;  // above this, queues would take far more memory than the table
 constexpr double kMostParts = 32;
 // Unless a banded bundle's fullest subrows have this many, its synapses wait faster one by one.
-constexpr double kLeastBandedSubrow = 2;
+constexpr double kLeastBandedSubrow = 5;
 constexpr std::uint32_t kFewBands = 32;  // a table for so many is small, however few synapses it counts
 
 bool has_few_targets(const Bundle& bundle) { return bundle.sources.size() / 8 >= bundle.targets.size(); }
