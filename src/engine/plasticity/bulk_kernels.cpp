@@ -48,7 +48,7 @@ HWY_NOINLINE void list_vectors(const BulkJob& job, std::size_t first, std::size_
     for (std::size_t at = 0; at < std::max(count, 1U);) {
 #pragma GCC unroll 4
       for (std::size_t lane = 0; lane < kLanes; lane += hn::MaxLanes(tag), at += hn::MaxLanes(tag)) {
-        hn::StoreU(some, tag, reinterpret_cast<std::uint64_t*>(vectors + at));
+        std::memcpy(vectors + at, &some, hn::MaxLanes(tag) * sizeof(SynapseVector));
         some += hn::Set(tag, kWidth * hn::MaxLanes(tag));
       }
     }

@@ -70,20 +70,18 @@ double finest_unit(const Weights& weights) {
 
 // Calls visit(subrow, strip, slot, weight) for each synapse onto `slots`, on several threads.
 template <class Visit>
-void list_synapses(std::span<const Bundle> bundles, const PlasticSynapses& synapses, NeuronRange slots,
+void list_synapses(std::span<const Bundle> bundles, const Bundle& shape, NeuronRange slots,
                    Parallel& parallel, const Visit& visit) {
-  const Bundle& shape = synapses.shape;
   for_each_part(shape.sources.size(), shape.degree * shape.sources.size(), parallel, [&](NeuronRange part) {
     SynapseLister lister;
-    const Divider strip_of(shape.strip_width * synapses.joined);
-    const std::uint32_t strips = synapses.strips;
+    const Divider strip_of(shape.strip_width);
     for (NeuronId source = part.first; source < part.last; ++source) {
       for (const Synapse& synapse : lister.of(bundles, source)) {
         const std::uint32_t slot = shape.targets.first + synapse.target;
         if (slot < slots.first || slot >= slots.last) continue;
         const std::size_t row = std::size_t{source} * shape.rows_per_source + synapse.delay - shape.min_delay;
-        const std::uint32_t strip = strip_of(slot - shape.first_strip * shape.strip_width);
-        visit(row * strips + strip, strip, slot, std::abs(synapse.weight));
+        const std::uint32_t strip = strip_of(slot) - shape.first_strip;
+        visit(row * shape.strips + strip, strip, slot, std::abs(synapse.weight));
       }
     }
   });
@@ -132,23 +130,24 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
                                                     : largest_weight(plasticity, bundles) / full;
   least = std::min<double>(std::ceil(std::abs(plasticity.w_min) / unit), full);
 
-  // Each subrow's entry is at first that of the one before, and has moved on by its size once it is filled.
-  std::uint32_t* const next = starts.data() + 1;
-  const bool redrawn = can_be_redrawn(bundles.front());
-  const NeuronRange kept = redrawn ? slots : own_slots;
-  if (redrawn) {
-    for (std::size_t row = 0; row < shape.rows(); ++row) {
-      for (std::uint32_t strip = 0; strip < shape.strips; ++strip)
-        next[row * strips + strip / joined] += bundles.front().subrows.size(row, strip);
-    }
+  // They are laid out by the shape's strips, so that their order does not depend on how many are joined. Each
+  // subrow's entry is at first that of the one before, and has moved on by its size once it is filled.
+  const std::size_t subrows = std::size_t{shape.rows()} * shape.strips;
+  std::vector<std::uint32_t> unjoined(joined > 1 ? subrows : 0);
+  std::uint32_t* const next = joined > 1 ? unjoined.data() : starts.data() + 1;
+  const Bundle& first = bundles.front();
+  const NeuronRange kept = can_be_redrawn(first) ? slots : own_slots;
+  if (can_be_redrawn(first) && first.strip_width == shape.strip_width) {
+    for (std::size_t subrow = 0; subrow < subrows; ++subrow)
+      next[subrow] = first.subrows.size(subrow / shape.strips, subrow % shape.strips);
   } else {
-    list_synapses(bundles, *this, kept, parallel,
+    list_synapses(bundles, shape, kept, parallel,
                   [&](std::size_t subrow, std::uint32_t /*strip*/, std::uint32_t /*slot*/, float /*weight*/) {
                     ++next[subrow];
                   });
   }
   std::uint64_t count = 0;
-  for (std::uint32_t& entry : std::span(next, starts.size() - 1)) count += std::exchange(entry, count);
+  for (std::uint32_t& entry : std::span(next, subrows)) count += std::exchange(entry, count);
   if (count > UINT32_MAX) throw InputError("a plastic projection has at most 2^32 - 1 synapses in one part");
 
   targets = Buffer<std::uint16_t>(count);
@@ -156,14 +155,18 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
   if (are_narrow()) narrow_weights = Buffer<std::uint16_t>(count);
   if (!are_narrow()) wide_weights = Buffer<std::uint32_t>(count);
   if (has_eligibilities) eligibilities = Buffer<std::uint8_t>(count * precision.width());
-  list_synapses(bundles, *this, kept, parallel,
+  list_synapses(bundles, shape, kept, parallel,
                 [&](std::size_t subrow, std::uint32_t strip, std::uint32_t slot, float weight) {
                   const std::uint32_t place = next[subrow]++;
-                  const std::uint32_t target = slot - slots_of_strip(strip).first;
+                  const std::uint32_t target = slot - slots_of_strip(strip / joined).first;
                   targets[place] = target;
                   if (has_far_targets()) far_targets[place] = target >> 16U;
                   set_nearest(place, weight / unit);
                 });
+  for (std::size_t row = 0; joined > 1 && row < shape.rows(); ++row) {
+    for (std::uint32_t strip = 1; strip <= strips; ++strip)
+      starts[row * strips + strip] = next[row * shape.strips + std::min(strip * joined, shape.strips) - 1];
+  }
 }
 
 void PlasticSynapses::list_targets(const Subrow& subrow, std::vector<std::uint32_t>& listed) const {

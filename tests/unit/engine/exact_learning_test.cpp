@@ -110,5 +110,47 @@ TEST_P(AtAllRates, KeepsTheBitsOfEarlierNumerics) {
 INSTANTIATE_TEST_SUITE_P(Learning, AtAllRates, testing::ValuesIn(kExactCases),
                          [](const auto& test) { return test.param.name; });
 
+// So many delays leave so few synapses in a row that a strip spans more targets than two bytes can count.
+TEST(FarTargets, LearnLikeAnyOthers) {
+  for (const char* exponent : {"0", "1"}) {
+    const Model model =
+        seeded(module("a") + population("in", 10, "SpikeSourcePoisson", "rate = 30") + module("b") +
+               population("t", 100'000, "IF_curr_exp", "i_offset = {uniform = [0.7, 0.9]}") +
+               projection("a.in", "b.t", "{fixed_outdegree = 300}", 0.5, "{uniform = [1, 200]}") +
+               learns(fmt::format("rule = 'stdp', w_max = 1, mu_plus = {}, delay_is = 'axonal'", exponent)));
+    Recording recording(model);
+    while (recording.run.tick() < 400) recording.step();
+    EXPECT_LT(recording.worst_error(), 2e-5);
+    EXPECT_GT(recording.moved, 500U);
+  }
+}
+
+// Threads decide how many strips are joined. The list has several bundles, and at this step the other
+// projection's bundle has narrower strips than its plastic synapses.
+TEST(JoinedStrips, LeaveTheStateAsItIs) {
+  const std::string rule = learns("rule = 'stdp', w_max = 1, delay_is = 'axonal'");
+  const Model model =
+      seeded(module("a") + population("in", 20, "SpikeSourcePoisson", "rate = 100") + module("b") +
+             "step = 0.2\n" + population("t", 70'000, "IF_curr_exp", "i_offset = {uniform = [1, 2]}") +
+             projection("a.in", "b.t", "{fixed_outdegree = 1000}", 0.5, "{uniform = [1, 3]}") + rule +
+             listed("a.in[0:1]", "b.t",
+                    [] {
+                      std::string rows;
+                      for (int target = 0; target < 70'000; target += 100)
+                        rows += fmt::format("[0, {}, 0.5, 1], [0, {}, 1e-7, 1], ", target, target + 1);
+                      return rows;
+                    }()) +
+             rule);
+  Recording one(model, {.threads = 1});
+  Recording many(model, {.threads = 16});
+  while (one.run.tick() < 40) {
+    one.step();
+    many.step();
+  }
+  EXPECT_LT(one.worst_error(11), 1e-6);
+  EXPECT_GT(one.moved, 100U);
+  EXPECT_TRUE(one.run.engine(1)->save({}) == many.run.engine(1)->save({}));
+}
+
 }  // namespace
 }  // namespace myelin::learning_rig
