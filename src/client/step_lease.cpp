@@ -5,8 +5,6 @@ namespace {
 
 constexpr Tick kLeaseTicks = 128;
 constexpr Nanos kLeaseRetry = 25 * kMillisecond;
-// For members that have restarted or joined since.
-constexpr Nanos kLeaseReminder = 200 * kMillisecond;
 
 }  // namespace
 
@@ -26,9 +24,7 @@ void StepLease::receive(const msg::KeepSteps& grant) {
 void StepLease::poll(Outbox& out) {
   const Progress& progress = cluster_.progress();
   if (cluster_.ended() || asked_.clock != progress.clock || progress.saved >= asked_.to) return;
-  const bool granted = covers(asked_.to);
-  if (granted && progress.saved >= asked_.returned) return;
-  if (!out.due(sent_at_ + (granted ? kLeaseReminder : kLeaseRetry))) return;
+  if (covers(asked_.to) || !out.due(sent_at_ + kLeaseRetry)) return;
   sent_at_ = out.now;
   out.due(sent_at_ + kLeaseRetry);
   out.send(cluster_.members(), asked_);

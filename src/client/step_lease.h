@@ -14,7 +14,6 @@ class StepLease {
   // or Ctrl-C would wait for all of it. True if that takes a poll.
   bool ask_for(Tick end, Tick reached);
   bool covers(Tick end) const { return granted_.clock == cluster_.progress().clock && granted_.to >= end; }
-  void note_returned(Tick end) { asked_.returned = end; }
 
   void receive(const msg::KeepSteps& grant);
   void poll(Outbox& out);

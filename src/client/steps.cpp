@@ -342,7 +342,6 @@ void Steps::conclude() {
   const bool whole = !losses_.has(admitted_) && in_doubt_ >= end_;
   if (complete() && (whole || !client_.cluster().ended())) {
     stage_ = Stage::kOver;
-    client_.step_lease().note_returned(end_);
     if (in_doubt_ >= end_) return;
     losses_.note(admitted_,
                  fmt::format("the input log may lack what was sent for tick {}: it has not answered",

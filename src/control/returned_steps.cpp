@@ -18,11 +18,10 @@ constexpr Nanos kWaitForReturnedSteps = 20 * kSecond;
 void ReturnedSteps::receive(const msg::KeepSteps& request, bool stopping) {
   if (kept_.clock != request.clock) kept_ = {.clock = request.clock};
   if (!stopping) kept_.to = std::max(kept_.to, request.to);
-  kept_.returned = std::max(kept_.returned, request.returned);
 }
 
 bool ReturnedSteps::is_logged(const msg::KeepSteps& request) const {
-  return !progress_.sealed.empty() || progress_.leased >= std::min(request.to, progress_.end);
+  return progress_.leased >= std::min(request.to, progress_.end);
 }
 
 void ReturnedSteps::grant(Peer robot, const msg::KeepSteps& request, ReplicatedLog& log) {
@@ -47,14 +46,12 @@ void ReturnedSteps::poll(Tick sealed) {
 
 bool ReturnedSteps::lacks(Tick to) const {
   // The stop of a halted run finds for itself what is lacking.
-  const bool live = progress_.sealed.empty() ? context_.has_clock() : kept_.clock == progress_.clock;
-  return live && progress_.saved < std::min({to, sealed_, progress_.end});
+  return context_.has_clock() && progress_.saved < std::min({to, sealed_, progress_.end});
 }
 
-// A robot may die before it has told of its last step, so any that is supplied and leased counts.
+// Any step that is supplied and leased counts, also while its lease is being committed.
 Tick ReturnedSteps::returned() const {
-  if (progress_.sealed.empty()) return progress_.leased;
-  return std::max(kept_.returned, std::min(kept_.to, sealed_));
+  return std::min(std::max(progress_.leased, kept_.clock == progress_.clock ? kept_.to : 0), sealed_);
 }
 
 bool ReturnedSteps::lacks_earlier_steps() const {
@@ -66,7 +63,6 @@ bool ReturnedSteps::awaited() const {
   if (lacks_earlier_steps()) return stalled < kWaitForReturnedSteps;
   if (!context_.run->options.lockstep || !context_.running()) return false;
   if (lacks(returned())) return stalled < kWaitForReturnedSteps;
-  if (lacks(kept_.to)) return stalled < kWaitForSuppliedTicks;
   return !progress_.sealed.empty() && progress_.saved < std::min(sealed_, progress_.end) &&
          context_.now - stop_began_ < kWaitForSuppliedTicks;
 }

@@ -9,12 +9,11 @@ namespace myelin {
 // stop waits for them. Every member keeps it, since any may lead by then.
 class ReturnedSteps {
  public:
-  ReturnedSteps(RunContext& context, const Progress& progress)
-      : context_(context), progress_(progress) {}
+  ReturnedSteps(RunContext& context, const Progress& progress) : context_(context), progress_(progress) {}
 
   // A run that is stopping promises no further ticks, or a robot could keep it going.
   void receive(const msg::KeepSteps& request, bool stopping);
-  // For the leader. Without inputs the log has no other trace of a step, so the lease is committed first.
+  // For the leader. The lease is committed first, since the next leader may never hear from the robot.
   void grant(Peer robot, const msg::KeepSteps& request, ReplicatedLog& log);
   void send_grants();
   // `sealed` is how far all sensors are sealed, once what is under way is committed.

@@ -437,8 +437,7 @@ struct Stop {
 struct KeepSteps {
   std::uint64_t clock = 0;
   Tick to = 0;
-  Tick returned = 0;  // where the last step that has returned ends
-  MYELIN_FIELDS(clock, to, returned)
+  MYELIN_FIELDS(clock, to)
 };
 
 // How Progress::failure begins if a stop could not save them.
