@@ -65,14 +65,18 @@ bool StoredDisks::copy_log(const RunFolder& folder, NodeId source, const Replica
                               {{epoch, round, leader, incarnation}, end});
   });
   // The logs tell which is the newest only if none was written while they were read.
-  if (!file || folder.any_node_running() || folder.as_it_is_now().manifest().ports != folder.manifest().ports)
-    return false;
-  return std::ranges::any_of(run_->members(), [&](NodeId member) {
+  const auto still_at_rest = [&] {
+    return !folder.any_node_running() && folder.as_it_is_now().manifest().ports == folder.manifest().ports;
+  };
+  if (!file || !still_at_rest()) return false;
+  const bool copied = std::ranges::any_of(run_->members(), [&](NodeId member) {
     return member != source && disk_of(member) && if_readable([&] {
              keep_log(disk(member), layout::input_log(run), run, *file);
              return true;
            });
   });
+  // A member that has started meanwhile has not read the copy.
+  return copied && still_at_rest();
 }
 
 std::vector<ReplicaState> StoredDisks::replicas() const {

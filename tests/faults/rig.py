@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import time
 
@@ -14,6 +15,16 @@ from recorder import Recorder
 
 ENDLESS = 10**7
 PAUSE_S = 5
+UNFINISHED = ".replacing-*"
+
+
+# A reader of a halted local run may be copying a log to any disk, by way of a file that it then renames.
+def copy_disks(source, target):
+    shutil.copytree(source, target, ignore=shutil.ignore_patterns(UNFINISHED))
+
+
+def lose_disk(data):
+    shutil.rmtree(data.rename(data.with_name(f"lost-{data.name}")), ignore_errors=True)
 
 
 class Rig:

@@ -2,28 +2,28 @@
 
 import re
 import resource
-import shutil
 import time
 
 import pytest
-from rig import flip_a_bit
+from rig import UNFINISHED, copy_disks, flip_a_bit, lose_disk
 
 CHUNK_TICKS = 4096
 TOP_OF_FIRST_LENGTH = 19  # a byte of every stored file
 
 
 def files_in(folder, pattern="**/*"):
-    files = [path for path in folder.glob(pattern) if path.is_file() and path.stat().st_size]
+    lasting = [path for path in folder.glob(pattern) if not path.match(UNFINISHED)]
+    files = [path for path in lasting if path.is_file() and path.stat().st_size]
     assert files
     return files
 
 
 def empty(data, _backup):
-    shutil.rmtree(data)
+    lose_disk(data)
 
 
 def old(data, backup):
-    shutil.rmtree(data)
+    lose_disk(data)
     backup.rename(data)
 
 
@@ -74,7 +74,7 @@ def test_a_node_returns_with_a_bad_disk_and_is_then_relied_on(launch, tmp_path, 
     victim = rig.node(role)
     rig.until_burst()
     rig.cluster.kill(victim)
-    shutil.copytree(rig.data(victim), tmp_path / "backup")
+    copy_disks(rig.data(victim), tmp_path / "backup")
     rig.cluster.start(victim)
     rig.until_burst(not_before=2 * CHUNK_TICKS)
     rig.until_whole()
@@ -95,7 +95,7 @@ def test_an_old_disk_does_not_vote_while_the_only_newer_one_is_away(launch, tmp_
     rig = launch("cluster", 3, 2)
     rig.until_burst()
     rig.cluster.kill(0)
-    shutil.copytree(rig.data(0), tmp_path / "backup")
+    copy_disks(rig.data(0), tmp_path / "backup")
     rig.cluster.start(0)
     rig.until_saving()
     rig.until_whole()
@@ -117,7 +117,7 @@ def test_every_machine_crashes_and_the_leader_returns_with_a_bad_disk(launch, tm
     rig = launch("local", 3, copies)
     rig.until_burst()
     rig.crash_everything()
-    shutil.copytree(tmp_path / "run" / "nodes", tmp_path / "backup")
+    copy_disks(tmp_path / "run" / "nodes", tmp_path / "backup")
     rig.resume()
     rig.until_burst(not_before=CHUNK_TICKS + 1000)
     rig.until_whole()

@@ -3,7 +3,6 @@
 import os
 import random
 import re
-import shutil
 import signal
 import time
 
@@ -11,7 +10,7 @@ import pytest
 import witness
 from harness import wait_until
 from history import tick_of
-from rig import PAUSE_S, indices
+from rig import PAUSE_S, indices, lose_disk
 
 both_copy_counts = pytest.mark.parametrize("copies", [1, 2])
 
@@ -74,7 +73,7 @@ def test_everything_crashes_while_a_copy_trails_and_its_twin_is_lost(launch):
     rig.slow_down(slow, 1.5, period_s=0.15)
     rig.crash_everything()
     assert "rebuilt from each holder's disk" in rig.myelin("verify", "run", "--rebuild").stdout
-    shutil.rmtree(rig.data(twin))
+    lose_disk(rig.data(twin))
     rig.resume()
     rig.finish()
 
@@ -96,7 +95,7 @@ def test_a_large_module_trails_moves_and_loses_a_disk(launch, copies):
     rig.slow_down(slow, 0.6, period_s=0.15)
     rig.crash_everything()
     assert "rebuilt from each holder's disk" in rig.myelin("verify", "run", "--rebuild").stdout
-    shutil.rmtree(rig.data(twin))
+    lose_disk(rig.data(twin))
     rig.resume()
     rig.finish()
 

@@ -1,11 +1,11 @@
 """Everything stops at once, or the command does."""
 
 import os
-import shutil
 import signal
 import time
 
 import pytest
+from rig import copy_disks, lose_disk
 
 
 @pytest.mark.parametrize(("gone", "copies"), [(None, 1), ("leader", 2), ("follower", 1), ("outsider", 2)])
@@ -80,10 +80,10 @@ def test_what_readers_saw_is_on_either_disk(launch, copies, tmp_path):
 
     digest = myelin("digest", "run", "--to", seen).stdout
     for index in range(3):
-        shutil.copytree(tmp_path / "run", tmp_path / f"without{index}")
-        shutil.rmtree(tmp_path / f"without{index}" / "nodes" / f"node{index}")
+        copy_disks(tmp_path / "run", tmp_path / f"without{index}")
+        lose_disk(tmp_path / f"without{index}" / "nodes" / f"node{index}")
         assert myelin("digest", f"without{index}", "--to", seen).stdout == digest
-    shutil.rmtree(rig.data(copies))
+    lose_disk(rig.data(copies))
     rig.resume()
     rig.finish()
 
