@@ -63,6 +63,7 @@ Scenario burst_scenario(std::uint64_t seed) {
   setup.plan.bytes.assign(setup.model.part_count(), 3e6);
   setup.plan.members = {0, 2 * kMirrorPairs, 2 * kMirrorPairs + 1};
   setup.plan.one_way_ms = 1.4;
+  setup.plan.crowded = seed / 5 % 2 == 1;
   scenario.setup = std::make_shared<const Setup>(std::move(setup));
   // A node's checkpoints take 0.3 s in all to send, as those of three full regions do.
   scenario.wires = {.delay = 800 * kMicrosecond,

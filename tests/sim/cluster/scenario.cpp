@@ -166,6 +166,7 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   scenario.has_zones = has_zones(seed) && mode == Mode::kStorm;
   if (scenario.has_zones) add_zones(seed, random, setup);
   if (mode == Mode::kStorm) setup.plan.departures = 1 + seed / 5 % 3;
+  setup.plan.crowded = seed / 3 % 2 == 0;
   if (mirrored) mirror_under_relays(setup);
   if (mode == Mode::kDrift) crowd_two_nodes(random, setup);
   // The plan says that two modules fill a node. A paced run that lasts finds that they do not.

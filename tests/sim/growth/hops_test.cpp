@@ -101,12 +101,12 @@ TEST(Timetable, ANeighbourThatStopsAndCatchesUpIsWaitedForOnceAndBriefly) {
   for (const auto& [departures, lead] : {std::pair(1U, 3), {2U, 3}, {3U, 3}, {2U, 8}}) {
     TightLoops run(departures, lead * kMillisecond, kMillisecond);
     const TightLoops::Flow sound = run.watch(200 * kMillisecond);
-    for (const auto change : {&Machine::pause, &Machine::resume}) {
-      for (const NodeId holder : {4, 5}) (run.world[holder].*change)();
+    for (const bool stops : {true, false}) {
+      for (const NodeId holder : {4, 5}) stops ? run.world[holder].pause() : run.world[holder].resume();
       const TightLoops::Flow flow = run.watch(600 * kMillisecond);
       EXPECT_NEAR(flow.ticks, 600, 6);
       EXPECT_LE(flow.longest_gap, sound.longest_gap + 2 * kMillisecond) << departures;
-      EXPECT_EQ(run.lag_of(8) > 500, change == &Machine::pause);
+      EXPECT_EQ(run.lag_of(8) > 500, stops);
     }
   }
 }

@@ -26,6 +26,7 @@ TEST(Volleys, OnlyExcitationFromOneCircuitToAnotherIsSpread) {
   Model model = parse_model(text);
   spread_volleys(model);
   std::vector<int> longest;
+  longest.reserve(model.projections.size());
   for (const Projection& projection : model.projections) longest.push_back(projection.max_delay);
   EXPECT_THAT(longest, ::testing::ElementsAre(2, 2, 2, 2, 2, 32));
 }
