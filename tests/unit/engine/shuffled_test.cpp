@@ -1,7 +1,6 @@
 // Large projections by `probability`, whose targets come from a permutation for each source.
 #include <gtest/gtest.h>
 
-#include "engine/bundle.h"
 #include "unit/engine/simulation.h"
 #include "unit/engine/statistics.h"
 
@@ -77,6 +76,24 @@ TEST_P(Shuffled, JoinsEachPairAtMostOnceAndIndependently) {
 
 TEST_P(Shuffled, KeepsItsPairsWithAnotherWeightSeed) {
   EXPECT_TRUE(sorted_pairs(GetParam().model()) == sorted_pairs(GetParam().model("weight_seed = 3")));
+}
+
+TEST(ListedSynapses, AreThoseThatARunOfTheSameNumericsHas) {
+  const Model model =
+      seeded(module("m") + population("s", 5000, "SpikeSourcePoisson", "rate = 1000, duration = 1") +
+             integrator("t", 600) + probe("m.t") +
+             projection("m.s", "m.t", "{probability = 0.1}", 1, "{uniform = [1, 3]}"));
+  Serial serial;
+  for (const std::uint32_t numerics : {2, 3}) {
+    std::vector<float> inputs(600);
+    const auto count = [&](std::span<const Synapse> some) {
+      for (const Synapse& synapse : some) ++inputs[synapse.target];
+    };
+    for_each_synapse(model, 0, count, numerics);
+    Lockstep run(model, {.numerics = numerics}, serial, serial);
+    for (Tick tick = 0; tick < 6; ++tick) run.step();
+    EXPECT_EQ(run.outputs()[0].probes, inputs) << numerics;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, Shuffled,
