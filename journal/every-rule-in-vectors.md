@@ -43,6 +43,7 @@ The aim was 0.75 of the time, from a prototype with stored targets. It was misse
 | prefetching each record, each sum, or both | 1.07, 1.04, 1.10 |
 | **four loops, and adds straight from the block** | 0.93 to 0.99; 0.91 with AVX2 |
 | those adds within the loop that loads records, or the one that rounds | 1% and 3% less, which is within the noise |
+| blocks of 8 or 48 vectors, fetching twice as far ahead, or copying records untransposed | 0.97, 0.96, 0.99 and 1.03, where the chosen one had 0.97 |
 
 The fused loop's instructions wait for their records in the processor's queues, and the next vector's loads cannot start. In the chosen design a fifth of the time loads records and a seventh adds,
 both from beyond the first-level cache. The rule takes an eighth, rounding 7%, finding and fetching the weights a tenth, and leftovers 5%.
