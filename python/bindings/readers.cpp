@@ -138,7 +138,9 @@ void bind_readers(py::module_& module) {
 
   using Inputs = Closable<InputReader>;
   py::class_<Inputs>(module, "InputReader")
-      .def(py::init<RunFolder>())
+      .def(py::init([](const RunFolder& folder, const Selection& ticks) {
+        return Inputs(folder, ticks.from, ticks.to);
+      }))
       .def("next", next_inputs)
       .def("close", &Inputs::close);
 }

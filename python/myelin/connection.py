@@ -339,24 +339,24 @@ class Connection:
             self._states[module] = state
         return Synapses(*columns)
 
-    def inputs(self) -> Iterator[Input]:
-        """The samples that the input log holds now, by tick, then sensor."""
-        return WholeOrError(self._inputs())
+    def inputs(self, start: int = 0, stop: int | None = None) -> Iterator[Input]:
+        """The samples that the input log holds now for those ticks, by tick, then sensor."""
+        return WholeOrError(self._inputs(_selection(None, start, stop, False)))
 
-    def _inputs(self) -> Iterator[Input]:
-        for index, tick, status, values in self._logged():
+    def _inputs(self, ticks: _core.Selection) -> Iterator[Input]:
+        for index, tick, status, values in self._logged(ticks):
             if index < len(self.info.sensors):
                 sensor = self.info.sensors[index]
                 yield Input(
                     sensor.name, tick, status, values.astype(np.uint32) if sensor.kind == "spikes" else values
                 )
 
-    def interventions(self) -> Iterator[Intervention]:
+    def interventions(self, start: int = 0, stop: int | None = None) -> Iterator[Intervention]:
         """The same for set(), set_projection() and silence(), in the order in which they act on a module."""
-        return WholeOrError(self._interventions())
+        return WholeOrError(self._interventions(_selection(None, start, stop, False)))
 
-    def _interventions(self) -> Iterator[Intervention]:
-        for index, tick, status, packed in self._logged():
+    def _interventions(self, ticks: _core.Selection) -> Iterator[Intervention]:
+        for index, tick, status, packed in self._logged(ticks):
             if index >= len(self.info.sensors):
                 module, text = self._folder.describe_intervention(index, packed)
                 yield Intervention(self.info.modules[module].name, tick, status, text)
@@ -364,7 +364,10 @@ class Connection:
     def lesions(self) -> list[Lesion]:
         """What the accepted calls of silence() add up to, by the tick in which each lesion begins to act."""
         silences: dict[int, list[Silence]] = {}
-        for index, tick, status, packed in self._logged() if self._folder.takes_interventions() else ():
+        everything = _selection(None, 0, None, False)
+        for index, tick, status, packed in (
+            self._logged(everything) if self._folder.takes_interventions() else ()
+        ):
             if index < len(self.info.sensors) or status != "accepted":
                 continue
             if described := self._folder.describe_silence(index, packed):
@@ -404,8 +407,8 @@ class Connection:
                 self._setup_written = written
         return self._folder
 
-    def _logged(self) -> Iterator[tuple[int, int, Status, NDArray[np.float32]]]:
-        reader = self._keep(lambda: _core.InputReader(self._present_folder()))
+    def _logged(self, ticks: _core.Selection) -> Iterator[tuple[int, int, Status, NDArray[np.float32]]]:
+        reader = self._keep(lambda: _core.InputReader(self._present_folder(), ticks))
         end = self.end()
         while rows := in_thread(reader.next):
             for index, tick, late, values in rows:

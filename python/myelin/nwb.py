@@ -136,9 +136,8 @@ def _start_time(run: Connection) -> datetime:
 def _accepted(window: Window, sensor: SensorInfo) -> Iterator[Input]:
     return (
         sample
-        for sample in window.run.inputs()
+        for sample in window.run.inputs(window.start, window.stop)
         if (sample.sensor, sample.status) == (sensor.name, "accepted")
-        and window.start <= sample.tick < window.stop
     )
 
 

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <utility>
 
 #include "base/errors.h"
 #include "cli/exporters.h"
@@ -41,7 +42,9 @@ class Filter {
 class EndWatch {
  public:
   EndWatch(const RunFolder& run, Output& out)
-      : log_(run, true), out_(out), saved_(run.setup()->options.first_tick), end_(run.setup()->options.end) {}
+      : log_(run, true), out_(out), saved_(log_.progress().saved), end_(log_.progress().end) {
+    log_.narrow_to_news();
+  }
 
   bool is_after(Tick tick) {
     while (tick >= saved_ && !over_) {
@@ -103,7 +106,7 @@ void export_inputs_csv(const RunFolder& run, const Selection& selection, Output&
   // Samples past the end are no part of the run unless it is resumed.
   const bool to_end = selection.to == kNoEnd;
   if (!selection.follow) {
-    InputReader reader(run);
+    InputReader reader(run, selection.from, selection.to);
     const Tick to = to_end ? reader.progress().end : selection.to;
     out.write(kHeader);
     for (auto input = reader.next(); input && input->sample.tick < to; input = reader.next())
@@ -111,6 +114,7 @@ void export_inputs_csv(const RunFolder& run, const Selection& selection, Output&
     return;
   }
   LogReader log(run, true);
+  log.narrow_to_inputs(selection.from, selection.to);
   std::optional<EndWatch> end;
   if (to_end) end.emplace(run, out);
   out.write(kHeader);
@@ -126,14 +130,25 @@ void export_inputs_csv(const RunFolder& run, const Selection& selection, Output&
       if (!end || end->is_after(input.sample.tick)) write_row(input);
     }
   };
-  const Tick last_marker = std::min(selection.to, kMaxTick) + msg::kMaxTicksBehind;
+  // Markers are awaited until then. Those that are in the log already count, however late they came.
+  Tick last_marker = std::min(selection.to, kMaxTick) + msg::kMaxTicksBehind;
+  if (log.progress().saved >= last_marker) {
+    log.stop_following();
+    last_marker = kNoEnd;
+  }
+  std::int64_t expected = 0;
   visit_log(log, *run.setup(), last_marker, out, [&](const Entry& entry, Tick saved) {
+    const std::int64_t position = log.position() - 1;
+    if (std::exchange(expected, position + 1) != position) repeats.begin_anew();
     if (const auto* seal = std::get_if<entry::Seal>(&entry)) {
       MYELIN_WELL_FORMED(seal->sensor < model.sensors.size());
       for (const bool late : {false, true}) {
         for (const Sample& sample : late ? seal->late : seal->accepted) {
+          // The values of a repeat may have to be searched for.
+          if (sample.values.empty() && !filter.takes(sample.tick, model.sensors[seal->sensor].to.module))
+            continue;
           Input input{seal->sensor, sample, late};
-          repeats.fill_in(input);
+          repeats.fill_in(input, log, position, late ? kNoEnd : sample.tick);
           if (end || model.sensors[seal->sensor].takes_interventions()) {
             unsaved_values += input.sample.values.size();
             unsaved.emplace(sample.tick, std::move(input));
@@ -153,6 +168,7 @@ void export_overruns_csv(const RunFolder& run, const Selection& selection, Outpu
   const Model& model = run.setup()->model;
   const Filter filter(model, selection);
   LogReader log(run, selection.follow);
+  log.narrow_to_saves(selection.from);
   const ModuleOverruns overruns(model);
   out.write("tick,module,lateness_ms\n");
   visit_log(log, *run.setup(), selection.to, out, [&](const Entry& entry, Tick) {
@@ -170,6 +186,7 @@ void export_events_csv(const RunFolder& run, const Selection& selection, Output&
   const std::shared_ptr<const Setup> setup = with_later_nodes(run).setup();
   if (!selection.modules.empty()) throw InputError("events are of the whole run, so --module does not apply");
   LogReader log(run, selection.follow);
+  log.narrow_to_saves(selection.from);
   out.write("saved_ticks,event,text\n");
   visit_log(log, *run.setup(), selection.to, out, [&](const Entry& entry, Tick saved) {
     const auto write_row = [&](std::string_view event, const std::string& text) {

@@ -1,8 +1,12 @@
 #include "client/log_reader.h"
 
 #include <algorithm>
+#include <deque>
+#include <future>
+#include <utility>
 
 #include "base/errors.h"
+#include "client/log_search.h"
 #include "model/intervention.h"
 
 namespace myelin {
@@ -10,22 +14,77 @@ namespace {
 
 constexpr std::size_t kMostValuesAhead = 4 << 20;
 constexpr std::size_t kFewValues = 32;  // they take less room than their place does
+constexpr Tick kShortWindow = 16'384;
+
+std::vector<Entry> decode_without_values(const ItemRange& piece) {
+  std::vector<Entry> entries;
+  entries.reserve(piece.items.size());
+  for (const Bytes& item : piece.items) {
+    auto* seal = std::get_if<entry::Seal>(&entries.emplace_back(decode_entry(item)));
+    if (seal == nullptr) continue;
+    for (auto* samples : {&seal->accepted, &seal->late}) {
+      for (Sample& sample : *samples) sample.values = std::vector<float>();
+    }
+  }
+  return entries;
+}
 
 }  // namespace
 
 LogReader::LogReader(const RunFolder& folder, bool follow)
     : reader_(folder, follow),
-      stream_(reader_.open({kLogStream, 0, follow ? kNoEnd : progress().recorded()})) {}
+      first_tick_(folder.setup()->options.first_tick),
+      end_(follow ? kNoEnd : progress().recorded()) {}
 
 LogReader LogReader::with_upkeep(const RunFolder& folder) {
-  const StreamReader reader(folder);
-  return {reader, 0, reader.progress().entries};
+  LogReader log(folder, false);
+  log.end_ = log.progress().entries;
+  return log;
 }
 
-LogReader::LogReader(StreamReader reader, std::int64_t from, std::int64_t to)
-    : reader_(std::move(reader)), stream_(reader_.open({kLogStream, from, to})), position_(from) {}
+LogReader::LogReader(StreamReader reader, Tick first_tick, EntrySpan entries)
+    : reader_(std::move(reader)), first_tick_(first_tick), position_(entries.from), end_(entries.to) {}
+
+LogReader LogReader::branch() const {
+  LogReader other = branch({position_, progress().recorded()});
+  other.window_ = window_;
+  return other;
+}
+
+void LogReader::narrow_to_saves(Tick from) { window_ = {.from = position_before(*this, from)}; }
+
+void LogReader::narrow_to_inputs(Tick from, Tick to) {
+  const InputIndex& index = progress().inputs;
+  if (!progress().is_indexed()) return;
+  window_ = {position_before(*this, from - index.lead), std::min(to, kMaxTick) + index.lag};
+  for (const InputIndex::Outliers& outliers : index.outliers) {
+    if (outliers.from < to && outliers.to > from) window_.others.push_back(outliers.entries);
+  }
+  window_.others.push_back({progress().recorded(), kNoEnd});
+}
+
+bool LogReader::seek() {
+  std::int64_t wanted = window_.from;
+  for (const EntrySpan& span : window_.others) {
+    if (span.to > position_) wanted = std::min(wanted, span.from);
+  }
+  wanted = std::max(wanted, position_);
+  if (wanted >= end_) return false;
+  index_ += wanted - std::exchange(position_, wanted);
+  if (!stream_ || index_ > piece_.items.size()) {
+    stream_ = reader_.open({kLogStream, position_, end_});
+    piece_ = {};
+    index_ = 0;
+  }
+  return true;
+}
+
+bool LogReader::wait(Nanos timeout) {
+  return !seek() || index_ < piece_.items.size() || reader_.wait(stream_, timeout);
+}
 
 std::optional<Entry> LogReader::next() {
+  if (!seek()) return std::nullopt;
   if (index_ == piece_.items.size()) {
     std::optional<ItemRange> piece = reader_.next(stream_);
     if (!piece) return std::nullopt;
@@ -33,25 +92,49 @@ std::optional<Entry> LogReader::next() {
     index_ = 0;
   }
   ++position_;
-  return decode_entry(piece_.items[index_++]);
+  Entry entry = decode_entry(piece_.items[index_++]);
+  const auto* save = std::get_if<entry::Save>(&entry);
+  if (save != nullptr && save->to > window_.last_mark) window_.from = kNoEnd;
+  return entry;
 }
 
-void Repeats::fill_in(Input& input) {
+void LogReader::visit_without_values(const std::function<void(const Entry&)>& visit) {
+  constexpr std::size_t kPiecesAhead = 2;
+  std::deque<std::future<std::vector<Entry>>> decoding;
+  const auto visit_all_but = [&](std::size_t left) {
+    for (; decoding.size() > left; decoding.pop_front()) std::ranges::for_each(decoding.front().get(), visit);
+  };
+  const StreamReader::Handle stream = reader_.open({kLogStream, 0, end_});
+  while (std::optional<ItemRange> piece = reader_.next(stream)) {
+    decoding.push_back(std::async(std::launch::async, decode_without_values, std::move(*piece)));
+    visit_all_but(kPiecesAhead);
+  }
+  visit_all_but(0);
+}
+
+void Repeats::fill_in(Input& input, const LogReader& log, std::int64_t entry, Tick tick) {
   const Sensor& sensor = model_.sensors[input.sensor];
   if (!sensor.holds()) return;
   std::vector<float>& last = last_[input.sensor];
-  last.resize(sensor.channels);
   if (input.sample.values.empty()) {
+    if (last.empty()) last = last_values(log, input.sensor, entry + 1, tick);
+    last.resize(sensor.channels);
     input.sample.values = last;
   } else if (!input.late) {
     last = input.sample.values;
   }
 }
 
-InputReader::InputReader(const RunFolder& folder)
-    : setup_(folder.setup()), waiting_(setup_->model.sensors.size()) {
+InputReader::InputReader(const RunFolder& folder, Tick from, Tick to)
+    : setup_(folder.setup()), from_(from), to_(to), waiting_(setup_->model.sensors.size()) {
   const std::vector<Tick> sealed = initial_progress(*setup_).sealed;
   passes_.push_back({Lag::kLittle, LogReader(folder, false), sealed});
+  passes_[0].log.narrow_to_inputs(from, to);
+  // All of its inputs can wait in memory, so one pass will do.
+  if (progress().is_indexed() && to - kShortWindow <= from) {
+    passes_[0].lag = Lag::kAny;
+    return;
+  }
   if (progress().totals.inputs_late > 0) {
     for (const Lag lag : {Lag::kSome, Lag::kUsual}) passes_.push_back({lag, passes_[0].log.branch(), sealed});
   }
@@ -80,12 +163,13 @@ void InputReader::read(Pass& pass) {
   MYELIN_WELL_FORMED(seal->sensor < waiting_.size());
   pass.sealed[seal->sensor] = seal->to;
   pass.late += std::ssize(seal->late);
-  pass.done = pass.lag != Lag::kLittle && pass.late == progress().totals.inputs_late;
+  pass.done = &pass != &passes_.front() && pass.late == progress().totals.inputs_late;
   const bool stamped = setup_->model.sensors[seal->sensor].takes_interventions();
   for (const bool late : {false, true}) {
     std::vector<Sample>& samples = late ? seal->late : seal->accepted;
     for (std::size_t index = 0; index < samples.size(); ++index) {
       Sample& sample = samples[index];
+      if (sample.tick < from_ || sample.tick >= to_) continue;
       const auto taker = std::ranges::find_if(passes_.begin(), passes_.end() - 1, [&](const Pass& each) {
         return sample.tick >= pass.oldest(each.lag, seal->from);
       });
@@ -117,7 +201,7 @@ void InputReader::read_left_out(Tick due) {
   std::optional<Entry> entry;
   for (Waiting* waiting : batch) {
     if (!log || waiting->entry > log->position() + kChunkPositions)
-      log.emplace(passes_.front().log.branch_at(waiting->entry));
+      log.emplace(passes_.front().log.branch({waiting->entry, batch.back()->entry + 1}));
     while (log->position() <= waiting->entry) {
       entry = log->next();
       MYELIN_WELL_FORMED(entry.has_value());
@@ -145,7 +229,7 @@ std::optional<Input> InputReader::next() {
       read_left_out(first_tick(earliest));
     Waiting due = std::move(earliest.extract(earliest.begin()).mapped());
     values_ahead_ -= due.budgeted;
-    repeats_.fill_in(due.input);
+    repeats_.fill_in(due.input, passes_.front().log, due.entry, due.input.sample.tick);
     return std::move(due.input);
   }
 }

@@ -1,6 +1,7 @@
 // The input log: entry by entry, or as the inputs that it holds.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "client/stream_reader.h"
@@ -14,27 +15,52 @@ class LogReader {
   // Through progress().entries, for timings: the last save is published after the run's end.
   static LogReader with_upkeep(const RunFolder& folder);
 
-  // Another, which begins at this one's next entry and does not follow.
-  LogReader branch() const { return branch_at(position_); }
-  LogReader branch_at(std::int64_t position) const { return {reader_, position, progress().recorded()}; }
+  // Each of these is for a reader that has not begun. It then leaves out most of the other entries.
+  // Those from the Save that reaches that tick on.
+  void narrow_to_saves(Tick from);
+  // Those with an input for ticks [from, to), and the Saves of those ticks.
+  void narrow_to_inputs(Tick from, Tick to);
+  // Those that are newer than progress().
+  void narrow_to_news() { window_ = {.from = progress().recorded()}; }
+  void stop_following() { end_ = progress().recorded(); }
 
+  // Another, which begins at this one's next entry and does not follow.
+  LogReader branch() const;
+  // Another, for every one of these entries.
+  LogReader branch(EntrySpan entries) const { return {reader_, first_tick_, entries}; }
+
+  Tick first_tick() const { return first_tick_; }
   // As it was when the reader was made.
   const Progress& progress() const { return reader_.progress(); }
-  // Of the next entry.
+  // No entry before it is still to come.
   std::int64_t position() const { return position_; }
   // Nothing at the end. Throws RunError.
   std::optional<Entry> next();
   // Whether next() would return within that time.
-  bool wait(Nanos timeout) { return index_ < piece_.items.size() || reader_.wait(stream_, timeout); }
+  bool wait(Nanos timeout);
+  // In place of next(), for the whole log. Other threads decode it meanwhile, and drop the samples' values.
+  void visit_without_values(const std::function<void(const Entry&)>& visit);
 
  private:
-  LogReader(StreamReader reader, std::int64_t from, std::int64_t to);
+  // The entries from a position until the saved mark has passed a tick, and some others.
+  struct Window {
+    std::int64_t from = 0;
+    Tick last_mark = kNoEnd;
+    std::vector<EntrySpan> others;
+  };
+
+  LogReader(StreamReader reader, Tick first_tick, EntrySpan entries);
+  // Moves to the next entry of the window. False if there is none.
+  bool seek();
 
   StreamReader reader_;
+  Tick first_tick_;
+  std::int64_t position_ = 0;
+  std::int64_t end_;
+  Window window_;
   StreamReader::Handle stream_;
   ItemRange piece_;
   std::size_t index_ = 0;
-  std::int64_t position_ = 0;
 };
 
 struct Input {
@@ -43,23 +69,26 @@ struct Input {
   bool late = false;
 };
 
-// Gives back their values to the samples that the log stores as repeats. It must see all, in order.
+// Gives back their values to the samples that the log stores as repeats. It may begin anywhere in the log,
+// and must see all samples from there on, in order.
 class Repeats {
  public:
   explicit Repeats(const Model& model) : model_(model), last_(model.sensors.size()) {}
-  void fill_in(Input& input);
+  // The input is in that entry, and comes after those accepted for the ticks before `tick`.
+  void fill_in(Input& input, const LogReader& log, std::int64_t entry, Tick tick);
+  void begin_anew() { last_.assign(last_.size(), {}); }
 
  private:
   const Model& model_;
-  std::vector<std::vector<float>> last_;  // by sensor
+  std::vector<std::vector<float>> last_;  // by sensor; empty while unknown
 };
 
 // The accepted samples and late markers by tick, then sensor. A tick has at most one for each sensor,
 // but any number of interventions, in the order in which they act.
 class InputReader {
  public:
-  // Through all that is sealed now, which may reach past the run's end.
-  explicit InputReader(const RunFolder& folder);
+  // Those for ticks [from, to) among all that is sealed now, which may reach past the run's end.
+  explicit InputReader(const RunFolder& folder, Tick from = 0, Tick to = kNoEnd);
 
   const Progress& progress() const { return passes_.front().log.progress(); }
   // Nothing at the end. Throws RunError.
@@ -95,6 +124,8 @@ class InputReader {
   void read_left_out(Tick due);
 
   std::shared_ptr<const Setup> setup_;
+  Tick from_;
+  Tick to_;
   std::vector<Pass> passes_;
   Repeats repeats_{setup_->model};
   std::vector<std::multimap<Place, Waiting>> waiting_;  // by sensor

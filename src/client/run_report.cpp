@@ -134,23 +134,23 @@ Json run_report(const RunFolder& run) {
   std::int64_t accepted = 0;
   std::int64_t late = 0;
   const auto is_saved = [&](const Sample& sample) { return sample.tick < log.progress().saved; };
-  while (const auto entry = log.next()) {
-    if (const auto* save = std::get_if<entry::Save>(&*entry)) computed_once += save->computed_once;
-    if (const auto* seal = std::get_if<entry::Seal>(&*entry)) {
+  log.visit_without_values([&](const Entry& entry) {
+    if (const auto* save = std::get_if<entry::Save>(&entry)) computed_once += save->computed_once;
+    if (const auto* seal = std::get_if<entry::Seal>(&entry)) {
       accepted += std::ranges::count_if(seal->accepted, is_saved);
       late += std::ranges::count_if(seal->late, is_saved);
       ranges.add(*seal, log.progress().saved);
       late_samples.add(*seal, log.progress().saved);
     }
-    if (const auto* place = std::get_if<entry::Place>(&*entry)) {
+    if (const auto* place = std::get_if<entry::Place>(&entry)) {
       for (const entry::Move& move : place->moves) {
         if (std::ranges::any_of(move.holders, &Holder::stores_only)) lacked_room.insert(move.module);
       }
     }
-    timing.add(*entry);
-    loads.add(*entry);
-    causes.add(*entry);
-  }
+    timing.add(entry);
+    loads.add(entry);
+    causes.add(entry);
+  });
 
   const Totals& totals = log.progress().totals;
   const Tick ticks = log.progress().saved - setup.options.first_tick;

@@ -101,6 +101,7 @@ std::vector<SavedDigest> Ledger::last_digests() const {
 
 void Ledger::apply(const Entry& entry) {
   check_entry(*with_all_nodes_, entry);
+  progress_.inputs.add(progress_.entries, std::get_if<entry::Seal>(&entry), progress_.saved, setup_.model);
   ++progress_.entries;
   // A leader logs these only once all three members have synced the reopening.
   const bool goes_on = std::holds_alternative<entry::Start>(entry) ||

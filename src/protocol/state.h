@@ -4,6 +4,7 @@
 #include <map>
 #include <span>
 
+#include "protocol/input_index.h"
 #include "protocol/setup.h"
 
 namespace myelin {
@@ -98,8 +99,9 @@ struct Progress {
   std::optional<Newcomer> newcomer;  // the last node to join the live run
   std::vector<NodeId> draining;      // they get no work, and hand over what they have
   Tick leased = 0;                   // by the greatest entry::Lease
+  InputIndex inputs;
   MYELIN_FIELDS(entries, phase, clock, origin, hold, end, saved, sealed, lateness_us, totals, failure,
-                last_digests, former_members, reopening, upkeep, newcomer, draining, leased)
+                last_digests, former_members, reopening, upkeep, newcomer, draining, leased, inputs)
 
   bool is_draining(NodeId node) const { return std::ranges::count(draining, node) > 0; }
   bool awaits_newcomer(std::size_t nodes) const { return newcomer && newcomer->number >= nodes; }
@@ -107,6 +109,7 @@ struct Progress {
   // The entries that belong to the record. An ended run is read from any two members, and with one of their
   // disks old, neither need have the upkeep.
   std::int64_t recorded() const { return entries - upkeep; }
+  bool is_indexed() const { return inputs.entries >= recorded(); }
   // In lock-step: where the robot's last step ends.
   Tick stepped() const { return sealed.empty() ? end : std::min(end, std::ranges::min(sealed)); }
   // In lock-step: no step that has returned ends later.
