@@ -15,6 +15,7 @@
 #include "client/fork_facts.h"
 #include "client/key_file.h"
 #include "client/open_ticks.h"
+#include "client/work_meter.h"
 #include "fork/inheritance.h"
 #include "fork/snapshot_search.h"
 #include "launch/feeder.h"
@@ -35,6 +36,19 @@ struct ForkArguments {
   PlannedInterventions interventions;
 };
 
+// Shows how many of that many positions have been read, in all streams together.
+ParentRecord metered(ParentRecord record, std::string job, std::int64_t positions) {
+  const auto count_chunk = [meter = printing_meter(std::move(job)), done = std::make_shared<std::int64_t>(),
+                            positions] { meter(*done += kChunkPositions, positions); };
+  record.read = [read = record.read, count_chunk](StreamId stream, std::int64_t from, std::int64_t to) {
+    return [next = read(stream, from, to), count_chunk] {
+      count_chunk();
+      return next();
+    };
+  };
+  return record;
+}
+
 // A run to fork from, and the state that has been found of it.
 class Parent {
  public:
@@ -44,8 +58,10 @@ class Parent {
   const Progress& progress() const { return record_.progress(); }
   Tick saved() const { return progress().saved; }
   ForkOrigin origin_at(Tick at) {
+    const ParentRecord log =
+        metered(record_of(record_, interrupted), "reading the parent's input log", progress().entries);
     return {at, run_.setup()->id, run_.path().string(),
-            count_later_interventions(run_.setup()->model, record_of(record_, interrupted), at)};
+            count_later_interventions(run_.setup()->model, log, at)};
   }
 
   // Whether a fork can begin there without recomputing.
@@ -75,11 +91,18 @@ class Parent {
     return {.forked_at = at_,
             .numerics = run_.setup()->numerics,
             .inherit = [this, planned](const Setup& fork, const NodeDisks& disks) {
-              inherit(fork, disks, record_of(record_, interrupted), std::exchange(snapshots_, {}), planned);
+              inherit(fork, disks, past(), std::exchange(snapshots_, {}), planned);
             }};
   }
 
  private:
+  ParentRecord past() {
+    const Setup& setup = *run_.setup();
+    const Tick ticks = (at_ - setup.options.first_tick) * static_cast<Tick>(setup.model.part_count());
+    return metered(record_of(record_, interrupted), "copying the parent's record",
+                   ticks + progress().entries);
+  }
+
   const RunFolder run_;
   StreamReader record_;
   const NodeDisks disks_ = disks_of(run_);  // they remember who is silent

@@ -14,7 +14,7 @@ void add_gather_command(CLI::App& app) {
   const auto out = std::make_shared<std::filesystem::path>();
   const auto perform = [out](const RunFolder& run) {
     catch_interrupts();
-    const Gathered gathered = gather(run, *out);
+    const Gathered gathered = gather(run, *out, printing_meter("copying"));
     for (const std::string& line : gathered.problems) fmt::print(stderr, "{}\n", line);
     fmt::print(stderr, "{} has one copy of {} saved ticks and the input log ({} bytes)\n", out->string(),
                gathered.ticks, gathered.bytes);

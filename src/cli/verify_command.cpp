@@ -87,7 +87,7 @@ RecordCheck check_through_nodes(const RunFolder& folder, std::vector<std::string
     given_up = describe_given_up(client.cluster());
     return client.cluster().certain() ? "" : client.cluster().doubt();
   });
-  RecordCheck check = check_record(*folder.setup(), session);
+  RecordCheck check = check_record(*folder.setup(), session, kNever, printing_meter("checking"));
   if (!doubt.empty()) check.problems.push_back(doubt);
   return check;
 }
@@ -146,7 +146,7 @@ void fail_with(const Problems& problems) {
 void verify_gathered(const RunFolder& folder, bool rebuild) {
   if (rebuild)
     throw InputError("a gathered run has no checkpoints to rebuild from; `myelin replay` recomputes it");
-  Gathered check = check_gathered(folder);
+  Gathered check = check_gathered(folder, printing_meter("checking"));
   std::ranges::move(folder.damaged_setups(), std::back_inserter(check.problems));
   fail_with(check.problems);
   fmt::print(

@@ -54,9 +54,16 @@ void Client::receive_items(NodeId node, msg::Items items) {
   if (items.over && !cluster_.ended()) cluster_.refresh();
   for (const auto& actuator : actuators_) actuator->receive(node, items);
   auto [first, last] = streams_.equal_range(items.stream);
-  if (first == last) return;
-  for (--last; first != last; ++first) first->second->receive(node, items);
-  last->second->receive(node, std::move(items));
+  std::vector<RecordStream*> takers;
+  std::vector<RecordStream*> others;
+  for (; first != last; ++first)
+    (first->second->continues_in(items) ? takers : others).push_back(first->second.get());
+  std::vector<Bytes> content = std::exchange(items.items, {});
+  for (RecordStream* stream : others) stream->receive(node, items);
+  if (takers.empty()) return;
+  items.items = std::move(content);
+  for (RecordStream* stream : std::span(takers).subspan(1)) stream->receive(node, items);
+  takers.front()->receive(node, std::move(items));
 }
 
 void Client::receive(Peer from, ByteView message) {

@@ -29,7 +29,7 @@ bool tells_of_hang(const std::string& problem) { return problem.ends_with("does 
 class Checker {
  public:
   Checker(const Setup& setup, const ClusterView& cluster, const AskNodes& ask, bool asks_all);
-  RecordCheck check_all(Nanos reading_time);
+  RecordCheck check_all(Nanos reading_time, const WorkMeter& meter = {});
 
  private:
   void inspect(const msg::Inspect& request);
@@ -285,14 +285,17 @@ void Checker::judge_zones() {
   if (avoidable != result_.zone_risks.end()) result_.exposure = avoidable->text;
 }
 
-RecordCheck Checker::check_all(Nanos reading_time) {
+RecordCheck Checker::check_all(Nanos reading_time, const WorkMeter& meter) {
   const ModuleId modules = setup_.model.part_count();
   inspect({.saved = result_.progress.saved});
+  const std::int64_t positions =
+      std::max(result_.progress.saved - setup_.options.first_tick, result_.progress.entries);
   const auto began = std::chrono::steady_clock::now();
   for (msg::Inspect chunk{setup_.options.first_tick, 0};
        chunk.tick < result_.progress.saved || chunk.entry < result_.progress.entries;
        chunk = {chunk.tick + kChunkPositions, chunk.entry + kChunkPositions}) {
     const bool read = (std::chrono::steady_clock::now() - began).count() < reading_time;
+    if (meter) meter(chunk.entry, positions);
     if (read) inspect(chunk);
     if (!read) result_.unread_from = std::min(result_.unread_from, chunk.tick);
     judge_chunk(kLogStream, chunk.entry, read);
@@ -323,14 +326,15 @@ RecordCheck check_record(const Setup& setup, const ClusterView& cluster, const A
   return Checker(setup, cluster, ask, false).check_all(reading_time);
 }
 
-RecordCheck check_record(const Setup& setup, Session& session, Nanos reading_time) {
+RecordCheck check_record(const Setup& setup, Session& session, Nanos reading_time, const WorkMeter& meter) {
   const ClusterView cluster = session.change([](Client& client) { return client.cluster(); });
   const auto ask = [&](const std::vector<NodeId>& nodes, const msg::Inspect& request) {
     return await_inspections(session, nodes, request);
   };
   // A node that is out of reach may be starting, have exited just before the others, or have lost a
   // connection. Only a check that is in a hurry leaves out those of a cluster that it has never heard from.
-  return Checker(setup, cluster, ask, session.local() || reading_time == kNever).check_all(reading_time);
+  return Checker(setup, cluster, ask, session.local() || reading_time == kNever)
+      .check_all(reading_time, meter);
 }
 
 }  // namespace myelin

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/session.h"
+#include "client/work_meter.h"
 #include "client/zone_risks.h"
 
 namespace myelin {
@@ -39,7 +40,8 @@ struct RecordCheck {
 // Has every node read its disk's copy of every module's saved ticks and of the input log, and compares them.
 // Nodes then repair what they found damaged. After `reading_time`, a chunk counts if its file is there.
 // It waits for as long as any node is at work.
-RecordCheck check_record(const Setup& setup, Session& session, Nanos reading_time = kNever);
+RecordCheck check_record(const Setup& setup, Session& session, Nanos reading_time = kNever,
+                         const WorkMeter& meter = {});
 
 // The same, for a caller that drives the client itself. `ask` blocks, and leaves out the nodes that are
 // silent.

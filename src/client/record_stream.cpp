@@ -93,6 +93,11 @@ void RecordStream::accept(NodeId node, msg::Items items) {
   search_afresh();
 }
 
+bool RecordStream::continues_in(const msg::Items& items) const {
+  const std::int64_t step = positions_per_item(request_.stream);
+  return items.from / step <= next_ / step && items.from / step > next_ / step - std::ssize(items.items);
+}
+
 // An answer is good whoever asked for it, and however long ago.
 void RecordStream::receive(NodeId node, msg::Items items) {
   MYELIN_WELL_FORMED(items.from >= 0 && items.limit <= kMaxTick * 16);

@@ -41,6 +41,8 @@ class RecordStream {
   // Everything has been taken.
   bool finished() const { return pieces_.empty() && fetched_all(); }
 
+  // Otherwise receive() needs none of the items themselves.
+  bool continues_in(const msg::Items& items) const;
   void receive(NodeId node, msg::Items items);
   void poll(Outbox& out);
   // Forgets whom it has asked for the next piece.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <deque>
 #include <future>
 #include <thread>
 
@@ -26,7 +27,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kWritesAtOnce = 8;
+constexpr std::size_t kBatchesAtOnce = 8;
+constexpr std::int64_t kChunksInBatch = 16;
 
 // Positions [from, to) of a stream, and the node in whose folder readers look first.
 struct Extent {
@@ -42,6 +44,24 @@ std::vector<Extent> extents(const Setup& setup, const Outcome& outcome) {
     all.push_back({module++, setup.options.first_tick, outcome.progress.saved, holders.at(0).node});
   }
   return all;
+}
+
+// The streams take turns, so that several nodes serve at once.
+std::vector<Extent> in_batches(const std::vector<Extent>& extents) {
+  constexpr std::int64_t kPositions = kChunksInBatch * kChunkPositions;
+  std::vector<Extent> batches;
+  for (const auto& [stream, from, to, home] : extents) {
+    for (std::int64_t start = from; start < to; start += kPositions)
+      batches.push_back({stream, start, std::min(start + kPositions, to), home});
+  }
+  std::ranges::stable_sort(batches, {}, &Extent::from);
+  return batches;
+}
+
+std::int64_t count_chunks(const std::vector<Extent>& extents) {
+  std::int64_t positions = 0;
+  for (const Extent& extent : extents) positions += round_up(extent.to - extent.from, kChunkPositions);
+  return positions / kChunkPositions;
 }
 
 // `setup` gets the nodes that the outcome counts by, of which the run's folder may not know.
@@ -76,17 +96,22 @@ class Copier {
  public:
   Copier(const RunFolder& from, const RunFolder& to) : reader_(from), to_(to) {}
 
-  void copy(const Extent& extent) {
-    ChunkReader chunks(reader_, {extent.stream, extent.from, extent.to}, interrupted);
-    for (std::int64_t start = extent.from; start < extent.to; start += kChunkPositions) {
-      std::vector<Bytes> items = chunks.next();
-      for (const Bytes& item : items) bytes_ += item.size();
-      // Readers stop at the run's end, so they never see the empty items that fill its last chunk.
-      items.resize(items_per_chunk(extent.stream));
-      await_writes(kWritesAtOnce - 1);
-      writes_.push_back(std::async(std::launch::async, [this, extent, start, items = std::move(items)] {
-        write_chunk(*open_files(to_.node_data(extent.home)), to_.setup()->id, extent.stream, start, items);
-      }));
+  void copy(const std::vector<Extent>& extents, const WorkMeter& meter) {
+    const std::vector<Extent> batches = in_batches(extents);
+    const std::int64_t chunks = count_chunks(extents);
+    std::int64_t copied = 0;
+    // Each open batch fetches its next chunk while the others have their turns.
+    std::deque<OpenBatch> open;
+    for (auto next = batches.begin(); next != batches.end() || !open.empty(); open.pop_front()) {
+      for (; next != batches.end() && open.size() < kBatchesAtOnce; ++next) {
+        open.push_back({*next, next->from,
+                        ChunkReader(reader_, {next->stream, next->from, next->to}, interrupted),
+                        open_files(to_.node_data(next->home))});
+      }
+      OpenBatch& batch = open.front();
+      copy_chunk(batch);
+      meter(++copied, chunks);
+      batch.next < batch.extent.to ? open.push_back(std::move(batch)) : start_sync(batch);
     }
   }
 
@@ -127,16 +152,42 @@ class Copier {
     return left_out;
   }
 
-  void await_writes(std::size_t left) {
-    for (; writes_.size() > left; writes_.pop_front()) writes_.front().get();
+  void await_syncs(std::size_t left) {
+    for (; syncs_.size() > left; syncs_.pop_front()) syncs_.front().get();
   }
   std::uint64_t bytes() const { return bytes_; }
 
  private:
+  struct OpenBatch {
+    Extent extent;
+    std::int64_t next;
+    ChunkReader chunks;
+    std::unique_ptr<Files> files;
+  };
+
+  void copy_chunk(OpenBatch& batch) {
+    std::vector<Bytes> items = batch.chunks.next();
+    for (const Bytes& item : items) bytes_ += item.size();
+    // Readers stop at the run's end, so they never see the empty items that fill its last chunk.
+    items.resize(items_per_chunk(batch.extent.stream));
+    write_unsynced_chunk(*batch.files, to_.setup()->id, batch.extent.stream, batch.next, items);
+    batch.next += kChunkPositions;
+  }
+
+  // Files that are synced once all are written share the file system's commits.
+  void start_sync(OpenBatch& batch) {
+    await_syncs(kBatchesAtOnce - 1);
+    const auto sync = [run = to_.setup()->id, extent = batch.extent](std::unique_ptr<Files> files) {
+      for (std::int64_t start = extent.from; start < extent.to; start += kChunkPositions)
+        files->sync(layout::chunk(run, extent.stream, start));
+    };
+    syncs_.push_back(std::async(std::launch::async, sync, std::move(batch.files)));
+  }
+
   StreamReader reader_;
   const RunFolder& to_;
   std::uint64_t bytes_ = 0;
-  std::deque<std::future<void>> writes_;
+  std::deque<std::future<void>> syncs_;
 };
 
 // By name, so that a key which a user keeps in the folder is not passed on.
@@ -180,7 +231,7 @@ void check_new_folder(const fs::path& out) {
   }
 }
 
-Gathered gather(const RunFolder& run, const fs::path& out) {
+Gathered gather(const RunFolder& run, const fs::path& out, const WorkMeter& meter) {
   check_new_folder(out);
   if (run.owns(out)) throw InputError(out.string() + " is among the run's own files");
   Setup setup = *run.setup();
@@ -199,16 +250,16 @@ Gathered gather(const RunFolder& run, const fs::path& out) {
   for (NodeId node = 0; node < setup.nodes.size(); ++node) {
     write_outcome(*open_files(copy.node_data(node)), setup.id, outcome);
   }
-  for (const Extent& extent : extents(setup, outcome)) copier.copy(extent);
+  copier.copy(extents(setup, outcome), meter);
   std::vector<std::string> left_out = copier.copy_snapshots(run);
-  copier.await_writes(0);
+  copier.await_syncs(0);
   copy_descriptive_files(run, partial.path());
 
   partial.publish();
   return {outcome.progress.saved - setup.options.first_tick, copier.bytes(), std::move(left_out)};
 }
 
-Gathered check_gathered(const RunFolder& folder) {
+Gathered check_gathered(const RunFolder& folder, const WorkMeter& meter) {
   const Setup& setup = *folder.setup();
   Gathered check;
   const std::optional<Outcome> outcome = gathered_outcome(folder, check.problems);
@@ -222,9 +273,13 @@ Gathered check_gathered(const RunFolder& folder) {
   for (NodeId node = 0; node < setup.nodes.size(); ++node)
     note_damaged_snapshots(*open_files(folder.node_data(node)), setup, check.problems);
   check.ticks = outcome->progress.saved - setup.options.first_tick;
-  for (const auto& [stream, from, to, home] : extents(setup, *outcome)) {
+  const std::vector<Extent> all = extents(setup, *outcome);
+  const std::int64_t chunks = count_chunks(all);
+  std::int64_t checked = 0;
+  for (const auto& [stream, from, to, home] : all) {
     const auto files = open_files(folder.node_data(home));
     for (std::int64_t start = from; start < to; start += kChunkPositions) {
+      meter(checked++, chunks);
       const std::vector<Bytes> items = read_chunk(*files, setup.id, stream, start, SIZE_MAX);
       for (const Bytes& item : items) check.bytes += item.size();
       const std::int64_t stop = std::min(start + kChunkPositions, to);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/run_folder.h"
+#include "client/work_meter.h"
 
 namespace myelin {
 
@@ -16,9 +17,9 @@ struct Gathered {
 void check_new_folder(const std::filesystem::path& out);
 
 // `out` holds a run only once that is whole and synced. Throws InputError and RunError.
-Gathered gather(const RunFolder& run, const std::filesystem::path& out);
+Gathered gather(const RunFolder& run, const std::filesystem::path& out, const WorkMeter& meter);
 
 // Reads every file that gather() wrote for the record and the input log.
-Gathered check_gathered(const RunFolder& folder);
+Gathered check_gathered(const RunFolder& folder, const WorkMeter& meter);
 
 }  // namespace myelin

@@ -51,18 +51,52 @@ std::vector<Bytes> read_middle(Files& files, const std::string& path, std::size_
   const Digest salt = salt_of(path);
   std::vector<Bytes> items;
   std::size_t offset = file_header(FileKind::kChunk, salt).size();
+  // Small items share a read, and most of a large one that is not asked for is passed over.
+  constexpr std::size_t kLeastRead = 128 << 10;
+  Bytes buffer;
+  std::size_t buffered_from = 0;
+  const auto at_offset = [&](std::size_t size) {
+    if (offset + size > buffered_from + buffer.size()) {
+      buffer = files.read_part(path, offset, std::max(size + kRecordHeaderBytes, kLeastRead));
+      buffered_from = offset;
+    }
+    return ByteView(buffer).subspan(offset - buffered_from);
+  };
   for (std::size_t item = 0, bytes = 0; item < items_per_chunk(stream) && bytes < answer_bytes; ++item) {
-    const auto size = framed_size(files.read_part(path, offset, kRecordHeaderBytes), salt);
+    const auto size = framed_size(at_offset(kRecordHeaderBytes), salt);
     if (!size) return {};
     if (item >= first) {
-      const Bytes framed = files.read_part(path, offset, *size);
-      const std::optional<ByteView> record = first_record(framed, salt);
+      const std::optional<ByteView> record = first_record(at_offset(*size), salt);
       if (!record) return {};
       bytes += items.emplace_back(record->begin(), record->end()).size();
     }
     offset += *size;
   }
   return items;
+}
+
+// Calls write(path, the file's parts).
+template <class Write>
+void frame_chunk(RunId run, StreamId stream, std::int64_t start, const std::vector<ByteView>& items,
+                 Write write) {
+  MYELIN_CHECK(start % kChunkPositions == 0 && items.size() == items_per_chunk(stream));
+  const std::string path = layout::chunk(run, stream, start);
+  const Digest salt = salt_of(path);
+  // Small items are gathered, to spare writes. Large ones go from where they are, to spare memory.
+  constexpr std::size_t kLargeItem = 64 << 10;
+  std::deque<Bytes> gathered{file_header(FileKind::kChunk, salt)};
+  std::vector<ByteView> parts;
+  for (const ByteView item : items) {
+    append_record_header(gathered.back(), item, salt);
+    if (item.size() < kLargeItem) {
+      append(gathered.back(), item);
+    } else {
+      parts.insert(parts.end(), {gathered.back(), item});
+      gathered.emplace_back();
+    }
+  }
+  parts.emplace_back(gathered.back());
+  write(path, parts);
 }
 
 }  // namespace
@@ -86,29 +120,20 @@ Bytes mend_chunk(ByteView one, ByteView other, RunId run, StreamId stream, std::
 
 void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
                  const std::vector<ByteView>& items) {
-  MYELIN_CHECK(start % kChunkPositions == 0 && items.size() == items_per_chunk(stream));
-  const std::string path = layout::chunk(run, stream, start);
-  const Digest salt = salt_of(path);
-  // Small items are gathered, to spare writes. Large ones go from where they are, to spare memory.
-  constexpr std::size_t kLargeItem = 64 << 10;
-  std::deque<Bytes> gathered{file_header(FileKind::kChunk, salt)};
-  std::vector<ByteView> parts;
-  for (const ByteView item : items) {
-    append_record_header(gathered.back(), item, salt);
-    if (item.size() < kLargeItem) {
-      append(gathered.back(), item);
-    } else {
-      parts.insert(parts.end(), {gathered.back(), item});
-      gathered.emplace_back();
-    }
-  }
-  parts.emplace_back(gathered.back());
-  files.replace_with_parts(path, parts);
+  frame_chunk(run, stream, start, items, std::bind_front(&Files::replace_with_parts, &files));
 }
 
 void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
                  const std::vector<Bytes>& items) {
   write_chunk(files, run, stream, start, std::vector<ByteView>(items.begin(), items.end()));
+}
+
+void write_unsynced_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
+                          const std::vector<Bytes>& items) {
+  frame_chunk(run, stream, start, std::vector<ByteView>(items.begin(), items.end()),
+              [&](const std::string& path, std::span<const ByteView> parts) {
+                for (const ByteView part : parts) files.append(path, part);
+              });
 }
 
 std::vector<Bytes> read_chunk(Files& files, RunId run, StreamId stream, std::int64_t from,

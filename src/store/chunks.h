@@ -16,6 +16,9 @@ void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
                  const std::vector<ByteView>& items);
 void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
                  const std::vector<Bytes>& items);
+// For a new file in a folder that nobody reads yet. It is the caller's to sync.
+void write_unsynced_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
+                          const std::vector<Bytes>& items);
 
 using VisitItem = std::function<void(ByteView)>;
 // Whether the file is there and whole. If not, what was visited counts for nothing. A large one is never all

@@ -27,7 +27,7 @@ WRAP(catch_interrupts, CATCH_INTERRUPTS, void());
 WRAP(interrupted, INTERRUPTED, bool());
 WRAP(call_roll, CALL_ROLL, decltype(call_roll));
 WRAP(model_costs, MODEL_COSTS, decltype(model_costs));
-WRAP(check_record, CHECK_RECORD, RecordCheck(const Setup&, Session&, Nanos));
+WRAP(check_record, CHECK_RECORD, RecordCheck(const Setup&, Session&, Nanos, const WorkMeter&));
 WRAP(disks_of, DISKS_OF, decltype(disks_of));
 WRAP(remote_disks, REMOTE_DISKS, decltype(remote_disks));
 
@@ -98,8 +98,9 @@ Costs wrapped_model_costs(const Model& model, float /*usual_speed*/) {
   return costs;
 }
 
-RecordCheck wrapped_check_record(const Setup& setup, Session& session, Nanos reading_time) {
-  RecordCheck check = real_check_record(setup, session, reading_time);
+RecordCheck wrapped_check_record(const Setup& setup, Session& session, Nanos reading_time,
+                                 const WorkMeter& meter) {
+  RecordCheck check = real_check_record(setup, session, reading_time, meter);
   if (Terminal::current() != nullptr) Terminal::current()->checked_entries = check.progress.entries;
   return check;
 }
