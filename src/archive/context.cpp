@@ -24,6 +24,10 @@ class MeteredFiles final : public Files {
   void append(const std::string& path, ByteView bytes) override { touch(bytes.size()).append(path, bytes); }
   void sync(const std::string& path) override { touch(0).sync(path); }
   void replace(const std::string& path, ByteView bytes) override { touch(bytes.size()).replace(path, bytes); }
+  void replace_each(const Contents& files) override {
+    for (const auto& [path, bytes] : files) touch(bytes.size());
+    files_.replace_each(files);
+  }
   bool is_unsynced(const std::string& path) override { return files_.is_unsynced(path); }
   void rename(const std::string& from, const std::string& to) override { touch(0).rename(from, to); }
   void remove(const std::string& path) override { touch(0).remove(path); }

@@ -13,6 +13,7 @@ namespace myelin::archive {
 namespace {
 
 constexpr std::size_t kMostOrders = 64;
+constexpr std::size_t kMostChunksAtOnce = 64;
 constexpr Nanos kAskAgain = 250 * kMillisecond;
 constexpr Nanos kLongestWait = 2 * kSecond;
 constexpr unsigned kMostUnansweredFetches = 12;
@@ -74,11 +75,25 @@ void Fetcher::next() {
   ask();
 }
 
+// Those that can come with the first transfer.
+std::vector<RepairUnit> Fetcher::next_chunks() const {
+  const auto can_share = [&](const Transfer& transfer) {
+    return transfer.unit.kind == RepairUnit::Kind::kChunk && !transfer.unit.scraps &&
+           transfer.source == transfers_.front().source;
+  };
+  std::vector<RepairUnit> chunks;
+  if (!file_.empty() || !can_share(transfers_.front())) return chunks;
+  const std::size_t most = std::min(transfers_.size(), kMostChunksAtOnce);
+  for (std::size_t index = 1; index < most && can_share(transfers_[index]); ++index)
+    chunks.push_back(transfers_[index].unit);
+  return chunks;
+}
+
 void Fetcher::ask() {
   if (unanswered_++ == 0) waits_since_ = context_.now;
   // On a slow link each repeat would bring the part again, and put the next one off for longer.
   context_.reached(ask_at_ = context_.now + std::clamp(2 * part_time_, kAskAgain, kLongestWait));
-  context_.send(source_, run_, PartRequest{transfers_.front().unit, file_.size()});
+  context_.send(source_, run_, PartRequest{transfers_.front().unit, file_.size(), next_chunks()});
 }
 
 void Fetcher::give_up_on_source() {
@@ -107,20 +122,29 @@ void Fetcher::receive(Peer from, RunId run, const Part& part) {
   part_time_ = context_.now - waits_since_;
   file_.reserve(part.size);
   append(file_, part.bytes);
-  file_.size() < part.size ? ask() : store(part.digest);
+  file_.size() < part.size ? ask() : store(part);
 }
 
-void Fetcher::store(Digest digest) {
+void Fetcher::store(const Part& last) {
   step_ = Step::kOnDisk;
-  const RepairUnit unit = std::move(transfers_.front().unit);
-  transfers_.pop_front();
+  const RepairUnit unit = transfers_.front().unit;
+  const auto contents = std::make_shared<std::vector<Bytes>>();
+  contents->push_back(std::exchange(file_, {}));
+  std::vector<RepairUnit> units = next_chunks();
+  // The part may answer a request of an earlier order.
+  if (last.request.next_chunks == units && last.next_chunks.size() <= units.size())
+    std::ranges::copy(last.next_chunks, std::back_inserter(*contents));
+  units.insert(units.begin(), unit);
+  transfers_.erase(transfers_.begin(), transfers_.begin() + std::ssize(*contents));
   // A later setup cuts the logs that the node has open.
   const bool supersedes = unit.kind == RepairUnit::Kind::kSetup && seen_.setup >= 0;
   if (supersedes) hooks_.leave(run_);
   context_.on_disk(
-      [run = run_, unit, digest, file = std::make_shared<Bytes>(std::move(file_))](Files& files) {
+      [run = run_, units, digest = last.digest, contents](Files& files) {
         // The source may have packed it anew between two parts.
-        if (hash(*file) == digest && !files.exists(layout::tombstone(run))) install(files, run, unit, *file);
+        if (hash(contents->front()) != digest || files.exists(layout::tombstone(run))) return true;
+        contents->size() == 1 ? install(files, run, units.front(), contents->front())
+                              : install_chunks(files, run, units, *contents);
         return true;
       },
       [this, unit](bool stored, const std::string& error) {

@@ -4,8 +4,8 @@
 
 namespace myelin::archive {
 
-// Carries out the coordinator's orders: it copies units of stored runs to this node's disk, one at a time.
-// What fails is left for the next order.
+// Carries out the coordinator's orders: it copies units of stored runs to this node's disk, one at a time,
+// except for small chunks. What fails is left for the next order.
 class Fetcher {
  public:
   Fetcher(Context& context, DiskIndex& index, const NodeHooks& hooks)
@@ -25,7 +25,8 @@ class Fetcher {
   void next();
   void ask();
   void give_up_on_source();
-  void store(Digest digest);
+  std::vector<RepairUnit> next_chunks() const;
+  void store(const Part& last);
   void tidy_up();
   void admit_log();
   void fail(const std::string& error);

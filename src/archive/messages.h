@@ -85,7 +85,8 @@ struct Order {
 struct PartRequest {
   RepairUnit unit;
   std::uint64_t offset = 0;
-  MYELIN_FIELDS(unit, offset)
+  std::vector<RepairUnit> next_chunks;  // that are wanted after a chunk
+  MYELIN_FIELDS(unit, offset, next_chunks)
 };
 
 struct Part {
@@ -95,7 +96,8 @@ struct Part {
   std::uint64_t size = 0;  // of the whole file, as is the next
   Digest digest = 0;
   Bytes bytes;
-  MYELIN_FIELDS(request, state, size, digest, bytes)
+  std::vector<Bytes> next_chunks;  // the first few of the request's, each whole, if the part has room
+  MYELIN_FIELDS(request, state, size, digest, bytes, next_chunks)
 };
 
 // Done once the node's catalog lists the run as deleted, and no longer as held. A live run ignores it.

@@ -153,6 +153,28 @@ void install(Files& files, RunId run, const RepairUnit& unit, ByteView file) {
   }
 }
 
+std::vector<Bytes> pack_chunks(Files& files, RunId run, const std::vector<RepairUnit>& chunks,
+                               std::size_t room) {
+  std::vector<Bytes> contents;
+  for (const RepairUnit& chunk : chunks) {
+    if (chunk.kind != Kind::kChunk || std::cmp_greater(files.size(path_of(run, chunk)), room)) break;
+    std::optional<Bytes> file = if_readable([&] { return read_intact(files, run, chunk); });
+    if (!file) break;
+    room -= std::min(room, contents.emplace_back(std::move(*file)).size());
+  }
+  return contents;
+}
+
+void install_chunks(Files& files, RunId run, const std::vector<RepairUnit>& chunks,
+                    const std::vector<Bytes>& contents) {
+  Files::Contents by_path;
+  for (std::size_t index = 0; index < contents.size(); ++index) {
+    MYELIN_WELL_FORMED(is_intact(contents[index], run, chunks.at(index)));
+    by_path.emplace_back(path_of(run, chunks[index]), contents[index]);
+  }
+  files.replace_each(by_path);
+}
+
 void tidy(Files& files, RunId run, const Inventory& seen) {
   for (const RepairUnit& unit : seen.damaged) {
     if (if_readable([&] { return !has_intact(files, run, unit); })) files.remove(path_of(run, unit));

@@ -17,6 +17,13 @@ std::optional<Bytes> pack(Files& files, RunId run, const RepairUnit& unit);
 // Durable on return, and never in a file that a node in the run appends to. Throws RunError.
 void install(Files& files, RunId run, const RepairUnit& unit, ByteView file);
 
+// The first of these chunks that are intact and fit in `room` bytes. One that is not is for pack() to report.
+std::vector<Bytes> pack_chunks(Files& files, RunId run, const std::vector<RepairUnit>& chunks,
+                               std::size_t room);
+// Like install(), for as many of the chunks as have contents.
+void install_chunks(Files& files, RunId run, const std::vector<RepairUnit>& chunks,
+                    const std::vector<Bytes>& contents);
+
 // For a run that has two good copies by what was `seen` here. Drops the damaged units, cuts the damage out of
 // the logs, which no node may then have open, and sets aside those that could not be read then or now.
 void tidy(Files& files, RunId run, const Inventory& seen);

@@ -27,17 +27,20 @@ void Supplier::receive(Peer from, RunId run, const PartRequest& request) {
   }
   if (parcels_.size() >= kMostParcels) return context_.send(from, run, Part{request});
   parcels_[from] = {run, request, context_.now};
-  load(from, run, request.unit);
+  load(from, run, request);
 }
 
-void Supplier::load(Peer asker, RunId run, const RepairUnit& unit) {
+void Supplier::load(Peer asker, RunId run, const PartRequest& request) {
   context_.on_disk(
-      [run, unit](Files& files) {
-        Packed packed{pack(files, run, unit)};
-        if (packed.file) packed.digest = hash(*packed.file);
+      [run, request](Files& files) {
+        Packed packed{pack(files, run, request.unit)};
+        if (!packed.file) return packed;
+        packed.digest = hash(*packed.file);
+        if (packed.file->size() < kPartBytes)
+          packed.next_chunks = pack_chunks(files, run, request.next_chunks, kPartBytes - packed.file->size());
         return packed;
       },
-      [this, asker, run, unit](Packed packed, const std::string& /*error*/) {
+      [this, asker, run, unit = request.unit](Packed packed, const std::string& /*error*/) {
         if (!packed.file && !unit.scraps)
           unit.is_immutable() ? index_.suspect(run, unit) : index_.expire(run);
         parcels_.at(asker).packed = std::move(packed);
@@ -48,12 +51,13 @@ void Supplier::load(Peer asker, RunId run, const RepairUnit& unit) {
 
 void Supplier::answer(Peer asker) {
   const Parcel& parcel = parcels_.at(asker);
-  const auto& [file, digest] = *parcel.packed;
+  const auto& [file, digest, next_chunks] = *parcel.packed;
   Part part{parcel.request, Part::State::kLacking};
   if (file && part.request.offset < file->size()) {
     const ByteView rest = ByteView(*file).subspan(part.request.offset);
     const ByteView bytes = rest.first(std::min(rest.size(), kPartBytes));
-    part = {parcel.request, Part::State::kHere, file->size(), digest, {bytes.begin(), bytes.end()}};
+    part = {parcel.request, Part::State::kHere,           file->size(),
+            digest,         {bytes.begin(), bytes.end()}, next_chunks};
   }
   const bool last = part.request.offset + part.bytes.size() >= part.size;
   context_.send(asker, parcel.run, std::move(part));

@@ -16,6 +16,7 @@ class Supplier {
   struct Packed {
     std::optional<Bytes> file;
     Digest digest = 0;
+    std::vector<Bytes> next_chunks;
   };
   struct Parcel {
     RunId run = 0;
@@ -24,7 +25,7 @@ class Supplier {
     std::optional<Packed> packed;
   };
 
-  void load(Peer asker, RunId run, const RepairUnit& unit);
+  void load(Peer asker, RunId run, const PartRequest& request);
   void answer(Peer asker);
 
   Context& context_;

@@ -58,6 +58,12 @@ class Files {
     for (const ByteView part : parts) myelin::append(whole, part);
     replace(path, whole);
   }
+  // The same for each of several files, by path, which share the waits for the disk. Some may be in place
+  // after a failure.
+  using Contents = std::vector<std::pair<std::string, ByteView>>;
+  virtual void replace_each(const Contents& files) {
+    for (const auto& [path, bytes] : files) replace(path, bytes);
+  }
   // Whether a replace() has failed after it put the file in place, which a power cut may then undo.
   virtual bool is_unsynced(const std::string& /*path*/) { return false; }
   // Within one folder, and durable on return.

@@ -76,13 +76,14 @@ void Descriptor::write(ByteView bytes) {
     if (written < 0) fail("write");
     bytes = bytes.subspan(written);
     dirty_bytes_ += written;
-    if (dirty_bytes_ >= kMostDirtyBytes) {
-      // This promises nothing, and leaves any error for the next sync.
-      ::sync_file_range(number_, 0, 0, SYNC_FILE_RANGE_WRITE);
-      dirty_bytes_ = 0;
-    }
+    if (dirty_bytes_ >= kMostDirtyBytes) start_writeback();
     note_disk_progress();
   }
+}
+
+void Descriptor::start_writeback() {
+  ::sync_file_range(number_, 0, 0, SYNC_FILE_RANGE_WRITE);
+  dirty_bytes_ = 0;
 }
 
 void Descriptor::drop_cached_pages() const { ::posix_fadvise(number_, 0, 0, POSIX_FADV_DONTNEED); }

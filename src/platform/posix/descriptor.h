@@ -18,6 +18,8 @@ class Descriptor {
 
   Bytes read_part(std::size_t offset, std::size_t size);
   void write(ByteView bytes);
+  // This promises nothing, and leaves any error for the next sync.
+  void start_writeback();
   // Pages that are yet to be written stay.
   void drop_cached_pages() const;
   void sync_data();

@@ -65,6 +65,11 @@ class DiskWatch::WatchedFiles final : public Files {
     for (const ByteView part : parts) bytes += part.size();
     timed(bytes)->replace_with_parts(path, parts);
   }
+  void replace_each(const Contents& files) override {
+    std::size_t bytes = 0;
+    for (const auto& [path, content] : files) bytes += content.size();
+    timed(bytes)->replace_each(files);
+  }
   bool is_unsynced(const std::string& path) override { return files_.is_unsynced(path); }
   void rename(const std::string& from, const std::string& to) override { timed()->rename(from, to); }
   void remove(const std::string& path) override { timed()->remove(path); }

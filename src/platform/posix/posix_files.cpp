@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <deque>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -80,6 +81,33 @@ class LockFile {
   fs::path path_;
   Descriptor file_;
   bool held_;
+};
+
+// The next content of a file, under another name. It is removed unless it is put in place.
+class Replacement {
+ public:
+  // Two lanes may each have a good copy to put in one place.
+  explicit Replacement(fs::path target)
+      : target_(std::move(target)),
+        path_(target_.parent_path() /
+              fmt::format("{}{}-{}", kTemporaryPrefix, ::gettid(), target_.filename().string())),
+        file_(path_, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW) {}
+  Replacement(const Replacement&) = delete;
+  ~Replacement() {
+    if (!in_place_) ::unlink(path_.c_str());
+  }
+
+  Descriptor& file() { return file_; }
+  void put_in_place() {
+    attempt("replace", target_, [&] { fs::rename(path_, target_); });
+    in_place_ = true;
+  }
+
+ private:
+  fs::path target_;
+  fs::path path_;
+  Descriptor file_;
+  bool in_place_ = false;
 };
 
 class PosixFiles final : public Files {
@@ -161,22 +189,32 @@ class PosixFiles final : public Files {
   void replace(const std::string& path, ByteView bytes) override { replace_with_parts(path, {&bytes, 1}); }
 
   void replace_with_parts(const std::string& path, std::span<const ByteView> parts) override {
-    const fs::path target = locate(path);
-    // Two lanes may each have a good copy to put in one place.
-    const fs::path temporary = target.parent_path() / fmt::format("{}{}-{}", kTemporaryPrefix, ::gettid(),
-                                                                  target.filename().string());
-    make_folders_for(target);
-    try {
-      Descriptor file(temporary, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW);
-      for (const ByteView part : parts) file.write(part);
-      file.sync_data();
-      attempt("replace", target, [&] { fs::rename(temporary, target); });
-    } catch (const DiskError&) {
-      std::error_code ignored;
-      fs::remove(temporary, ignored);
-      throw;
+    make_folders_for(locate(path));
+    Replacement next(locate(path));
+    for (const ByteView part : parts) next.file().write(part);
+    next.file().sync_data();
+    next.put_in_place();
+    sync_new_names({&path, 1});
+  }
+
+  void replace_each(const Contents& files) override {
+    for (auto file = files.begin(); file != files.end();) {
+      std::deque<Replacement> batch;
+      std::vector<std::string> paths;
+      for (; file != files.end() && batch.size() <= most_open_files_ / 4; ++file) {
+        make_folders_for(locate(paths.emplace_back(file->first)));
+        batch.emplace_back(locate(file->first)).file().write(file->second);
+      }
+      for (Replacement& next : batch) next.file().start_writeback();
+      for (Replacement& next : batch) next.file().sync_data();
+      try {
+        for (Replacement& next : batch) next.put_in_place();
+      } catch (const DiskError&) {
+        sync_new_names(paths);
+        throw;
+      }
+      sync_new_names(paths);
     }
-    sync_new_name(path);
   }
 
   bool is_unsynced(const std::string& path) override {
@@ -188,7 +226,7 @@ class PosixFiles final : public Files {
     check_root();
     forget(from);
     attempt("rename", locate(from), [&] { fs::rename(locate(from), locate(to)); });
-    sync_new_name(to);
+    sync_new_names({&to, 1});
   }
 
   void remove(const std::string& path) override {
@@ -267,18 +305,20 @@ class PosixFiles final : public Files {
     lock.unlock();
   }
 
-  void sync_new_name(const std::string& path) {
+  void sync_new_names(std::span<const std::string> paths) {
     note_disk_progress();
-    forget(path);
+    for (const std::string& path : paths) forget(path);
     try {
-      sync_name(path);
+      for (std::set<fs::path> folders; const fs::path path : paths) {
+        if (folders.insert(path.parent_path()).second) sync_name(path);
+      }
     } catch (const DiskError&) {
       const std::lock_guard lock(mutex_);
-      unsynced_.insert(path);
+      unsynced_.insert(paths.begin(), paths.end());
       throw;
     }
     const std::lock_guard lock(mutex_);
-    unsynced_.erase(path);
+    for (const std::string& path : paths) unsynced_.erase(path);
   }
 
   // Syncs the folder that holds `path`, and those above it whose own names may not be durable yet.

@@ -108,6 +108,19 @@ TEST_F(RealFiles, AFailedReplaceLeavesNothingBehind) {
   EXPECT_EQ(files->read("folder/file"), text("kept"));
 }
 
+TEST_F(RealFiles, ManyFilesAreReplacedTogether) {
+  const Bytes content = text("new");
+  Files::Contents many;
+  for (int number = 0; number < 100; ++number)
+    many.emplace_back(std::to_string(number % 2) + '/' + std::to_string(number), content);
+  files->replace("0/0", text("old"));
+  files->replace_each(many);
+  for (const auto& [path, bytes] : many) EXPECT_EQ(files->read(path), content);
+
+  EXPECT_THROW(files->replace_each({{"0", content}, {"after a folder", content}}), DiskError);
+  EXPECT_EQ(std::ranges::distance(fs::directory_iterator(root)), 2);
+}
+
 TEST_F(RealFiles, AFullDiskIsNamed) {
   fs::create_directories(root);
   fs::create_symlink("/dev/full", root / "log");
