@@ -193,7 +193,7 @@ def test_check_counts_the_weights_once(myelin):
         checked = json.loads(myelin("check", model, "--json", "--split", "off", status=None).stdout)
         return checked["modules"]["cortex"]["memory_bytes"]
 
-    assert 4 <= (memory("--plastic") - memory()) / 6_500_000 < 6
+    assert 6 <= (memory("--plastic") - memory()) / 6_500_000 < 8, "a weight and a target"
 
 
 def test_a_model_too_large_for_the_trial_is_shrunk_with_its_modulators(myelin):
