@@ -18,7 +18,7 @@ def main() -> None:
     names = [f"r{index}" for index in range(args.regions)]
     print(f"seed = {args.seed}")
     for name in names:
-        make_model.region(name, args.neurons, "tight", False)
+        make_model.region(name, args.neurons, "tight", None)
     for name in names:
         others = [other for other in names if other != name]
         links = [(others[index % len(others)], 2) for index in range(LINKS)]

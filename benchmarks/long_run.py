@@ -33,7 +33,7 @@ def small_brain(neurons: int) -> str:
     """Four of the lab's regions, each linked to the others."""
     with redirect_stdout(io.StringIO()) as text:
         for name in MODULES:
-            make_model.region(name, neurons, "lab", plastic=False)
+            make_model.region(name, neurons, "lab", plastic=None)
         for name in MODULES:
             targets = [(other, 20) for other in MODULES if other != name]
             make_model.project(name, targets, neurons, random.Random(1))

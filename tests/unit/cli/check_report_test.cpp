@@ -16,7 +16,7 @@ std::string check_of(const Model& model, std::uint32_t nodes, double round_trip_
   const std::vector<NodeSpec> specs = equal_nodes(nodes);
   const Costs costs = assumed_costs(model);
   const Plan plan = plan_placement(model, Wiring(model), costs, specs, 2, {Fill::kEven});
-  print_check({model, specs, 2, {{.costs = costs}, plan}, {round_trip_ms}}, out);
+  print_check({model, specs, {.copies = 2}, {{.costs = costs}, plan}, {round_trip_ms}}, out);
   return out.str();
 }
 
