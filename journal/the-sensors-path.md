@@ -48,6 +48,17 @@ Shorter seals double the log's entries and syncs, so a fast network does not get
 With a round trip of about 3 ms, `--mode failover` had no gap in the samples for any fault of the leader. Over 150 seeds the worst tick of those was 3.5 ms late with seals of four ticks, and 0.2 ms with seals of two.
 Without packets it was 1.3 ms, so they gain nothing there.
 
+## On real processes
+
+The figures are [in the manual](../docs/input-log.md#under-noise). The release gave no result in that series, so they have no baseline.
+No sample was lost after it had left, but ticks are still late by the log, with 12 or 13 leaders in 13 s. Two things are worth trying next:
+
+- A member counts its own stall as the others' silence, so a common stall ends in an election.
+- A leader that is slow to wake hands over without asking who is better. On a crowded machine that happened every 5 s, took 7 to 20 ms, and the lead came back within 0.2 s.
+
+In one run of 30 s on that machine, a seat moved after 21 s and stayed. The quiet run of 13 s had only one leadership, so none moved there. That is not traced.
+In one pair of runs of 6 s with `rover` noise on the crowded machine, 323 samples were refused before this work and 64 after.
+
 ## Wrong guesses
 
 - **That the members were the main cause.** The same stalls cost 0.17% of the samples on the nodes, and 2.6% on the sender. On a crowded 32-core machine, 744 of the 758 samples that six runs
