@@ -49,7 +49,9 @@ class LocalCluster:
             f'[[node]]\nname = "n{index}"\naddress = "{network}.{index + 1}:7400"\nthreads = {threads}\n'
             for index in range(nodes)
         )
-        self.file.write_text('key_file = "key"\nexclusive = true\n' + "".join(tables))
+        # An earlier release, which may take turns with this one, gives a run every node unasked.
+        exclusive = "exclusive = true\n" if "drain" in self._myelin.output("cluster", "--help") else ""
+        self.file.write_text('key_file = "key"\n' + exclusive + "".join(tables))
         if wire_mbit:
             _configure("ip link add name switch up type bridge")
             _configure(f"ip address add {network}.254/24 dev switch")
