@@ -260,6 +260,8 @@ class DiskScan {
     if (input_log_ || found_.input_log_unread) found_.replica = {};
     if (!disk.setup) return;
     found_.setup = disk.setup->generation;
+    // The repair must see that the setup lacks nodes, even if the log cannot be read for that reason.
+    for (const NodeSpec& node : disk.setup->nodes) found_.nodes.push_back(node.name);
     attempt([&] { confirm(disk.setup, disk.outcome); });
   }
 
@@ -310,7 +312,6 @@ class DiskScan {
     found_.saved = progress.saved;
     found_.members = stored_->members();
     found_.label = setup.label;
-    for (const NodeSpec& node : setup.nodes) found_.nodes.push_back(node.name);
     for (ModuleId module = 0; module < setup.model.part_count(); ++module) {
       found_.list_pieces.push_back(list_pieces(setup, module));
       found_.modules.push_back(setup.model.part_name(module));

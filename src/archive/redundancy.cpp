@@ -233,9 +233,10 @@ class Assessor {
 
   // A disk with any of the run gets all that it takes to read that.
   void describe_to(const Disk* target) {
+    // A draining disk takes nothing else, but without these it cannot hand its copies over.
+    if (!target->writable && !target->draining) return;
     // An outcome fits only its own generation.
-    if (!target->writable || target->inventory.setup > newest_.setup || !described_.insert(target).second)
-      return;
+    if (target->inventory.setup > newest_.setup || !described_.insert(target).second) return;
     const Disk* source =
         *std::ranges::find(involved_, &newest_, [](const Disk* disk) { return &disk->inventory; });
     const RepairUnit outcome{Kind::kOutcome, 0, edition(newest_.entries, newest_.over)};

@@ -125,8 +125,11 @@ class NodeDrain {
         refuse(fmt::format("the copying of run {} stands still; see the nodes' logs", id));
       if (survey.is_live(run)) continue;
       std::vector<archive::Disk> disks = survey.disks(run, false);
+      check_heard(survey);
       const archive::Assessment without = archive::assess(run, disks, survey.silent());
-      const auto adds = [](const auto& order) {
+      const auto adds = [&](const auto& order) {
+        // Its disk may be too bad to write to, which must not keep it in service.
+        if (order.first == name_ && without.copies == 2) return false;
         return !order.second.transfers.empty() || order.second.admission.inventory != 0;
       };
       if (std::ranges::none_of(without.orders, adds)) {
@@ -140,6 +143,14 @@ class NodeDrain {
     }
   }
 
+  // Without the setup, a disk cannot tell what its logs hold.
+  bool has_a_part(const std::vector<archive::Disk>& disks) const {
+    return std::ranges::any_of(disks, [&](const archive::Disk& disk) {
+      const archive::Inventory& found = disk.inventory;
+      return disk.machine.name == name_ && (!found.holdings.empty() || (found.setup < 0 && found.bytes > 0));
+    });
+  }
+
   // Readers do without a member only if the run has ended, and two other disks are known to have its whole
   // log.
   void check_log(RunId run, const std::vector<archive::Disk>& disks,
@@ -149,22 +160,27 @@ class NodeDrain {
     if (!quorum.doubt.empty() && !silent.empty())
       refuse(fmt::format("the end of run {} is in doubt, since {}", id, quorum.doubt));
     const archive::Inventory* newest = archive::newest_of(disks);
-    const auto has_a_part = [&](const archive::Disk& disk) {
-      return disk.machine.name == name_ && !disk.inventory.holdings.empty();
-    };
     // The copies of such a run cannot be counted.
     if (newest != nullptr && newest->entries > 0 && !newest->over &&
-        (std::ranges::count(quorum.members, name_) > 0 || std::ranges::any_of(disks, has_a_part)))
+        (std::ranges::count(quorum.members, name_) > 0 || has_a_part(disks)))
       refuse(fmt::format("run {} is halted; resume or stop it first", id));
   }
 
   void compare(RunId run, std::vector<archive::Disk> disks, const archive::Assessment& without) const {
     for (archive::Disk& disk : disks) disk.draining &= disk.machine.name != name_;
     const archive::Assessment with = archive::assess(run, disks);
-    if (without.copies >= with.copies && (without.sole_zones.empty() || !with.sole_zones.empty())) return;
-    refuse(fmt::format(
-        "run {} would be left with {}. {}", layout::run_folder(run), without.verdict(),
-        without.unfinished ? "Resume or stop it first" : "Add a machine with `myelin cluster up`"));
+    const std::string id = layout::run_folder(run);
+    if (without.copies < with.copies || (!without.sole_zones.empty() && with.sole_zones.empty())) {
+      refuse(fmt::format(
+          "run {} would be left with {}. {}", id, without.verdict(),
+          without.unfinished ? "Resume or stop it first" : "Add a machine with `myelin cluster up`"));
+    }
+    // The counts are those of the run's worst part, which would hide a loss in any other.
+    if (without.copies < 2 && has_a_part(disks)) {
+      refuse(fmt::format(
+          "run {} has {}, and may need this disk. Start the nodes that are down, or delete the run", id,
+          without.verdict()));
+    }
   }
 
   const ClusterFile& cluster_;

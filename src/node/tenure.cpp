@@ -3,19 +3,43 @@
 #include <spdlog/spdlog.h>
 
 #include "base/errors.h"
+#include "consensus/replicated_log.h"
+#include "control/ledger.h"
 #include "control/stored_run.h"
+#include "store/layout.h"
 
 namespace myelin {
+namespace {
 
-Tenure::Tenure(Files& files, std::shared_ptr<const Setup> setup) : foundings_(setup->foundings) {
+// A member would fail on such a log at each start, before the repair could bring it the longer setup.
+void check_log_fits_setup(Files& files, const Setup& setup) {
+  StoredLog log;
   try {
-    const StoredRun run(std::move(setup), {&files});
+    log = read_stored_log(std::array{&files}, layout::input_log(setup.id), setup.id);
+  } catch (const RunError&) {
+    return;  // the member recovers such a log from the others
+  }
+  try {
+    Ledger ledger(setup);
+    if (log.first > 0) ledger.restore(log.snapshot);
+    for (const Bytes& bytes : log.entries) ledger.apply(decode_entry(bytes));
+  } catch (const DecodeError&) {
+    throw RunError("its input log does not fit its setup, which may be from before a node was added");
+  }
+}
+
+}  // namespace
+
+Tenure::Tenure(Files& files, const std::shared_ptr<const Setup>& setup) : foundings_(setup->foundings) {
+  try {
+    const StoredRun run(setup, {&files});
     stored_ = run.progress();
     given_up_ = run.replica(0).given_up;
     // A stop may have been stored here without the members, whose log then does not have it.
     if (stored_.over()) ended_ = EndNotice::of(stored_, foundings_);
   } catch (const RunError& error) {
     spdlog::warn("only the other nodes can tell whether the run is over: {}", error.what());
+    check_log_fits_setup(files, *setup);
   }
 }
 

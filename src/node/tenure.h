@@ -13,8 +13,9 @@ namespace myelin {
 class Tenure {
  public:
   Tenure() = default;
-  // A node that has just restarted knows only what its disk says.
-  Tenure(Files& files, std::shared_ptr<const Setup> setup);
+  // A node that has just restarted knows only what its disk says. Throws RunError if the input log there does
+  // not fit the setup.
+  Tenure(Files& files, const std::shared_ptr<const Setup>& setup);
 
   void hear(const EndNotice& ended);
   // Each takes the progress that the node has heard of since.
