@@ -98,3 +98,24 @@ Another model that wrote none of them read the later changes and the last review
 |---|---|
 | The judge of `myelin_sim --commands` | Stricter: the exemption for ended runs is gone, so every reader, `gather` and `verify` owes every entry that any client got. Its readers, like the product's, stop at the run's end |
 | Readers of the plain simulation | They are done at the record's end, and no longer wait for upkeep. The audit of the disks still reads every entry |
+
+## Verdicts on the changes since 145eb1a9
+
+A model that wrote none of them read the changed lines of the existing tests and of `spec/`, up to 5501e339, and the later change to the fault tests' rig.
+
+| test | as strict? |
+|---|---|
+| `exclusive` in `tests/system/cluster.py` | Yes: each test keeps the nodes that it had. But so no older system or fault test has the new default, in which a run leaves nodes idle. The simulation's commands and the tests of sharing do |
+| `test_cluster`, `test_rival_launches` | Yes. The status, the missing folder and the named node stand, and the first now requires the reason. The command refuses before a node does |
+| `test_added_leaders` | Stricter: an expected failure must pass. Its 5 s only bounded the wait for that failure |
+| `added_nodes_test` | Yes. Its two cases held a client's way around nodes that it could not learn of, and that way is gone |
+| `test_learning`'s announced recomputing | Yes: the same words and ticks, on a run that surely has no earlier checkpoint |
+| `test_usage`, `test_import`, `test_model_arrays` | Yes, for the options and the file format as they are now |
+| `test_log_last_records`, `spec/` | Stricter: a helper moved, the claim is wider, and a planted fault is new |
+| The simulation's readers and the judge of `--commands` | Stricter in what is owed. But they took the record's end from the product, so an end that came too early for all clients would have passed. The entries that were given must now save every tick that any client got |
+| `--mode drift` | No: in bursts a helper could compute for ever unseen. It now may for three quarters of the time. Half was tried first, and seed 6 passes that, since a helper stays a second after each burst |
+| `--mode noise`; a sample's arrival in `cluster.cpp` | Noise is wider, with the same bounds. A sample now arrives when its packet does, as the deadline's rule says. The simulated machine measures that, and not the product |
+| The planted `empty-disk-vote` | Yes: the same condition has a message of its own now |
+| `copy_disks` and `lose_disk` in `tests/faults/` | Yes. Only unfinished temporary files are left out, and a lost disk's path is gone at once |
+| `Stages.OfFineStepsGiveTheSameBitsInAnyOrder`, `SomeThreads` | The bits are compared as before. The busy model must now have no stages, and with fine steps the tasks may outnumber the threads |
+| The other changed units | Yes: moved fixtures, new names, and exact figures of new designs. Numerics 1 and 2 keep their digests |

@@ -30,13 +30,17 @@ void Trial::follow_drift() {
   Tick from = kMaxTick;
   std::map<std::pair<ModuleId, NodeId>, std::pair<Nanos, Nanos>>
       spells;  // of a copy: its first and last tick
+  std::map<std::pair<ModuleId, NodeId>, Tick> helped;
   cluster_.on_step = [&](Cluster::Step step, TickOutput&) {
     const int steps =
         step.tick < from ? kCalmSteps : steps_in(change, step.module, modules, step.tick - from);
     for (int more = 1; more < steps; ++more) step.finished = Machine::current()->spend_step();
     stopwatch.see(step);
     // A reserve may help with a burst. That is no move, since both holders must still compute throughout.
-    if (change == "bursts" && cluster_.setup().options.reserves && step.node > 1) return;
+    if (change == "bursts" && cluster_.setup().options.reserves && step.node > 1) {
+      return require(++helped[{step.module, step.node}] * kTickLength < kWatchedTime * 3 / 4,
+                     "n{} goes on helping module {} between the bursts", step.node, step.module);
+    }
     auto& spell = spells.try_emplace({step.module, step.node}, step.finished, step.finished).first->second;
     require(step.finished < spell.second + kSecond, "module {} went back to n{}", step.module, step.node);
     spell.second = step.finished;

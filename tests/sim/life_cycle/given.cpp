@@ -29,7 +29,10 @@ std::int64_t Given::see(StreamId stream, std::int64_t reached, const ItemRange& 
     at += step;
     if (stream != kLogStream || !is_new) continue;
     const Entry entry = decode_entry(item);
-    if (const auto* save = std::get_if<entry::Save>(&entry)) see_saved(save->to);
+    if (const auto* save = std::get_if<entry::Save>(&entry)) {
+      see_saved(save->to);
+      last_save_ = std::max(last_save_, save->to);
+    }
     if (const auto* seal = std::get_if<entry::Seal>(&entry)) {
       for (const Sample& sample : seal->accepted) logged_.insert(sample.tick);
     }
@@ -43,6 +46,7 @@ std::int64_t Given::see(StreamId stream, std::int64_t reached, const ItemRange& 
 }
 
 void Given::check_receipts() const {
+  require(last_save_ >= saved_, "the entries that were given save only {} of {} ticks", last_save_, saved_);
   for (const Tick tick : accepted_)
     require(logged_.contains(tick), "the log lacks the sample for tick {}, which was accepted", tick);
 }

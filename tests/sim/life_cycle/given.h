@@ -20,7 +20,7 @@ class Given {
 
   Tick saved() const { return saved_; }
   std::int64_t entries() const { return entries_; }
-  // The entries that were given have every sample that was called accepted.
+  // The entries that were given have every save, and every sample that was called accepted.
   void check_receipts() const;
   // What a fork at that tick must give too.
   Given before(Tick tick) const;
@@ -31,6 +31,7 @@ class Given {
   std::map<std::pair<StreamId, std::int64_t>, Digest> items_;
   std::map<std::pair<StreamId, Tick>, std::vector<NeuronId>> spikes_;
   Tick saved_ = 0;
+  Tick last_save_ = 0;  // among the entries
   std::int64_t entries_ = 0;
   std::set<Tick> accepted_;
   std::set<Tick> logged_;
