@@ -35,15 +35,16 @@ std::int64_t position_before(const LogReader& log, Tick tick) {
   // Reading so much costs less than another probe.
   constexpr Tick kNearTicks = 4096;
   constexpr std::int64_t kNearEntries = 256;
+  const Tick aim = tick - kNearTicks / 2;
   MarkAt low{0, log.first_tick()};
   MarkAt high{log.progress().recorded(), log.progress().saved};
   if (tick > high.saved) return high.position;
   for (int probes = 0; tick - low.saved > kNearTicks && high.position - low.position > kNearEntries;
        ++probes) {
     // Most logs grow evenly. For the others, every third probe halves the range.
-    const double share = probes % 3 == 2 ? 0.5
-                                         : static_cast<double>(tick - kNearTicks / 2 - low.saved) /
-                                               static_cast<double>(high.saved - low.saved);
+    const double share =
+        probes % 3 == 2 ? 0.5
+                        : static_cast<double>(aim - low.saved) / static_cast<double>(high.saved - low.saved);
     const auto offset = static_cast<std::int64_t>(share * static_cast<double>(high.position - low.position));
     const std::int64_t position = std::clamp(low.position + offset, low.position + 1, high.position - 1);
     const Tick saved = saved_before(log, {position, high.position}).value_or(high.saved);
