@@ -1,6 +1,6 @@
 """Additions and drains lose nothing beside disks that are stale or damaged, or have just come back."""
 
-from commands import ENDLESS, await_verified, begin, finish, kill, retry
+from commands import ENDLESS, await_verified, begin, finish, retry
 from harness import PATIENCE_S, wait_until
 from lab import without
 from models import cells
