@@ -66,12 +66,13 @@ Nanos Precedence::poll(std::span<const Copy> copies, Tick paced_limit, Nanos now
     const auto& [module, tick, tick_cost] = copy;
     Standing& standing = standings_[module];
     if (!standing.ahead_by) standing.ahead_by = standing.tick - tick;
-    standing.turn = 0;
+    const bool gave_way = std::exchange(standing.turn, 0) > 0;
     const bool late = view_.running() && paced_limit - tick > kAskingGap;
     const Holder* own = late ? placement.find(module, context_.self) : nullptr;
-    standing.catching_up = own != nullptr && (standing.catching_up || overloaded || own->helps ||
-                                              placement.leaders.contains(module));
-    if (!standing.catching_up) {
+    if (own != nullptr && (gave_way || overloaded || own->helps || placement.leaders.contains(module)))
+      standing.catches_up_until = now + kSecond;
+    if (own == nullptr || now >= standing.catches_up_until) {
+      standing.catches_up_until = INT64_MIN;
       standing.skips_until = kNever;
       continue;
     }

@@ -41,7 +41,7 @@ class Precedence {
     Tick tick = 0;
     std::optional<Tick> ahead_by;  // of this node's, when it was heard
     // Of this node's copy.
-    bool catching_up = false;  // from an overload until it is on time
+    Nanos catches_up_until = INT64_MIN;  // from an overload until it is on time, or has long gone first
     std::uint32_t turn = 0;
     Nanos skips_until = kNever;
   };

@@ -55,6 +55,16 @@ TEST_F(PrecedenceTest, ItFollowsPastTheBurstUntilItIsOnTime) {
   EXPECT_FALSE(eye_follows(3, 101));
 }
 
+TEST_F(PrecedenceTest, AMomentOfOverloadIsForgottenInARunThatStaysLate) {
+  twin_is_at(100);
+  EXPECT_TRUE(eye_follows());
+  EXPECT_FALSE(eye_follows(0.9));
+  EXPECT_FALSE(eye_follows(0.9));
+  now += 2 * kSecond;
+  twin_is_at(110);
+  EXPECT_FALSE(eye_follows(0.9));
+}
+
 TEST_F(PrecedenceTest, NobodyFollowsATwinThatIsBehindOrSilent) {
   twin_is_at(90);
   EXPECT_FALSE(eye_follows());
