@@ -226,7 +226,10 @@ std::uint32_t PlasticProjection::visit_leftovers(std::uint32_t strip, std::uint3
         places.begin();
     if (count == 0) continue;
     const SynapseValues& values = scratch.copy.read(synapses_, strip, places.first(count));
+    // The kernel has counted their events.
+    const std::uint64_t events = sent == nullptr ? 0 : sent->events;
     checksum += update(visit, values, sent, scratch);
+    if (sent != nullptr) sent->events = events;
     places = places.subspan(count);
   }
   return checksum;

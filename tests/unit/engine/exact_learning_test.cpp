@@ -107,6 +107,20 @@ TEST_P(AtAllRates, KeepsTheBitsOfEarlierNumerics) {
   EXPECT_EQ(digest, GetParam().pinned) << fmt::format("{} gives {:#018x}", GetParam().name, digest);
 }
 
+TEST_P(AtAllRates, CountsEachEventOnce) {
+  const auto events_under = [](const std::string& rule) {
+    const Model model = at_all_rates(rule, "step = 0.1\n", "");
+    Recording recording(model);
+    std::uint64_t events = 0;
+    for (int tick = 0; tick < 300; ++tick) {
+      recording.step();
+      events += events_of(recording.run);
+    }
+    return events;
+  };
+  EXPECT_EQ(events_under(GetParam().rule), events_under("rule = 'tsodyks'"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Learning, AtAllRates, testing::ValuesIn(kExactCases),
                          [](const auto& test) { return test.param.name; });
 
