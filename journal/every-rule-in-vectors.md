@@ -55,7 +55,9 @@ A fan-out of 30 over 20 delays takes 1.3, since its vectors hold one synapse whe
 
 ## Threads
 
-No quiet machine timed these one by one, so they rest on reasons:
+On seven threads of an idle Zen 3, 41173925 took 0.70, 0.89 and 0.80 of the time of 7f0c310, where the aim was 0.55. On one it took 0.77, 1.07 and 0.88. That includes threads owning their pieces.
+Targets' records are still brought up to date by one thread, and sums still cross from the learning pieces to the slices.
+No quiet machine timed the changes one by one, so they rest on reasons:
 
 - A thread keeps its sums from one piece to the next, so pieces can be half as large with fewer sums to join.
 - Strips are joined only as far as leaves one for each thread.
