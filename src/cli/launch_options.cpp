@@ -55,8 +55,7 @@ void add_machine_options(CLI::App& command, MachineOptions& options) {
       ->check(CLI::ExistingPath.description(""));
   add_threads_option(command, options.threads);
   const auto set_copies = [&options](const std::string& text) {
-    if (text != "1" && text != "2" && text != "auto")
-      throw CLI::ValidationError("--copies", "must be 1, 2 or auto");
+    if (text != "1" && text != "2" && text != "auto") throw InputError("--copies must be 1, 2 or auto");
     options.copies = text == "1" ? 1 : 2;
     options.auto_copies = text == "auto";
   };
