@@ -49,6 +49,19 @@ Old and new shared one core of an overloaded Zen 5, and their samples were count
 
 Spreading keys by plain loads took 22% off the filling loop. Neither four chains abreast nor packing in a loop of its own gained anything: on a shared core, the number of instructions counts and not their latency.
 
+## Whole runs
+
+On an idle machine of 32 cores with AVX2, at `--scale 0.125`, for 2,300 ticks with `--nodes 6 --threads 4 --copies 1 --pace off`. Wall seconds of three runs in turn. The goal was 0.7, and is **missed**.
+
+| | 7f0c310 | 9cb6652 | ratio of medians | with the largest module in two | first start, s |
+|---|---|---|---|---|---|
+| `mammal` | 1.50, 1.39, 1.55 | 1.35, 1.44, 1.46 | 0.96 | 1.31, 1.44, 1.38 | 3.4 to 2.0 |
+| `cerebellar` | 1.33, 1.29, 1.50 | 1.51, 1.51, 1.51 | **1.14** | 1.42, 1.69, 1.44 | 2.8 to 1.5 |
+| `sleep` | 2.38, 2.49, 2.66 | 2.28, 2.45, 2.45 | 0.98 | 2.13, 2.39, 2.30 | 7.0 to 4.7 |
+
+The largest zone's 573 Purkinje cells had been cut into two strips, each padded to 1,024 places. Groups of up to 2,048 now stay in one. That took 3.5% off the whole engine's time with AVX2, in one run,
+and that zone is about a fifth of it. The whole run was not timed again.
+
 ## Also tried, from the profile
 
 | | |

@@ -46,7 +46,10 @@ double choose_strips(Bundle& bundle, const SlotLayout& layout, double degree,
                            bundle.targets.size() <= layout.band_width());
   const std::uint32_t narrowest =
       std::max(layout.band_width() / kLanes, bundle.is_shuffled() ? Shuffle::kLeastPlaces / 2 : 0);
-  while (divides && bundle.strip_width >= 2 * narrowest && subrow() >= kLongSubrow) bundle.strip_width /= 2;
+  // Each strip is padded, so cutting a small group in two would double its places.
+  const bool is_small = bundle.is_shuffled() && bundle.targets.size() <= 2 * Shuffle::kLeastPlaces;
+  while (divides && !is_small && bundle.strip_width >= 2 * narrowest && subrow() >= kLongSubrow)
+    bundle.strip_width /= 2;
   bundle.first_strip = bundle.targets.first / bundle.strip_width;
   bundle.strips = bundle.all_strips();
   bundle.usual_subrow = usual_size(subrow());

@@ -146,13 +146,13 @@ TEST(Part, TakesItsShareOfAStripWithTheWholeModulesWeights) {
 }
 
 TEST(Part, TakesOnlyItsOwnStripsWithinABand) {
-  std::string text = module("m") + population("noise", 9000, "SpikeSourcePoisson", "rate = 20") +
-                     integrator("before", 37) + integrator("few", 1000) + probe("m.few");
-  for (const char* rule : {"{probability = 0.4}", "{fixed_indegree = 2000}", "{fixed_outdegree = 300}"})
+  std::string text = module("m") + population("noise", 17'000, "SpikeSourcePoisson", "rate = 5") +
+                     integrator("before", 37) + integrator("few", 2100) + probe("m.few");
+  for (const char* rule : {"{probability = 0.2}", "{fixed_indegree = 2000}", "{fixed_outdegree = 300}"})
     text += projection("m.noise", "m.few", rule, "{lognormal = [0.01, 0.007]}", "{uniform = [1, 4]}");
   const Model uncut = seeded(text + projection("m.noise", "m.few", "{probability = 0.9}", -0.003, 2));
   Model model = uncut;
-  model.parts = {{0, {0, 9301}}, {0, {9301, 9520}}, {0, {9520, 10'037}}};
+  model.parts = {{0, {0, 17'701}}, {0, {17'701, 18'320}}, {0, {18'320, 19'137}}};
   expect_the_same_ticks(uncut, model);
 }
 
