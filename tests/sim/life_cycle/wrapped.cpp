@@ -20,6 +20,7 @@ namespace myelin::sim {
 
 WRAP(open_host, OPEN_HOST, decltype(PosixHost::open));
 WRAP(clock, CLOCK, std::chrono::steady_clock::time_point());
+WRAP(date, DATE, std::time_t(std::time_t*));
 WRAP(wait, WAIT, int(pthread_cond_t*, pthread_mutex_t*, clockid_t, const timespec*));
 WRAP(sleep, SLEEP, int(const timespec*, timespec*));
 WRAP(entropy, ENTROPY, unsigned(std::random_device*));
@@ -63,6 +64,10 @@ std::unique_ptr<PosixHost> wrapped_open_host(const HostOptions& options) {
 std::chrono::steady_clock::time_point wrapped_clock() {
   if (Terminal::current() == nullptr) return real_clock();
   return std::chrono::steady_clock::time_point(std::chrono::nanoseconds(Terminal::current()->now()));
+}
+
+std::time_t wrapped_date(std::time_t* copy) {
+  return Terminal::current() == nullptr || copy != nullptr ? real_date(copy) : 0;
 }
 
 int wrapped_wait(pthread_cond_t* condition, pthread_mutex_t* mutex, clockid_t clock, const timespec* until) {
