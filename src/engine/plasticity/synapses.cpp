@@ -137,7 +137,8 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
   std::uint32_t* const next = joined > 1 ? unjoined.data() : starts.data() + 1;
   const Bundle& first = bundles.front();
   const NeuronRange kept = can_be_redrawn(first) ? slots : own_slots;
-  if (can_be_redrawn(first) && first.strip_width == shape.strip_width) {
+  // A banded bundle's table has another order, and may have narrower strips.
+  if (can_be_redrawn(first) && !first.is_banded()) {
     for (std::size_t subrow = 0; subrow < subrows; ++subrow)
       next[subrow] = first.subrows.size(subrow / shape.strips, subrow % shape.strips);
   } else {

@@ -60,6 +60,19 @@ TEST(Rounds, OfRedrawnSynapsesGiveTheSpikesOfTheirListInSingleSteps) {
   }
 }
 
+// So many that they wait as subrows, in one band and in several.
+TEST(BandedSynapses, DeliverTheSameIfTheyArePlastic) {
+  for (const char* to : {"m.a[4500:4550]", "m"}) {
+    const std::string text =
+        mixed_bands() + projection("m.s", to, "{fixed_outdegree = 2000}", 0x1p-6, "{uniform = [0.1, 0.3]}");
+    const Trace expected = simulate(text, 10);
+    const Trace plastic = simulate(
+        text + "plasticity = {rule = 'stdp', w_max = 1, A_plus = 0, A_minus = 0, delay_is = 'axonal'}\n", 10);
+    for (std::size_t tick = 0; tick < expected.ticks.size(); ++tick)
+      ASSERT_TRUE(plastic.ticks[tick].probes == expected.ticks[tick].probes) << to << ", tick " << tick;
+  }
+}
+
 TEST(Rounds, CountEachSynapseOfASpikeOnce) {
   for (const char* rule : {"{fixed_outdegree = 30}", "{fixed_outdegree = 9000}", "{fixed_indegree = 1}"}) {
     const Model model = seeded("step = 0.1\n" + module("m") + firing_at("s", "0.3, 1") +
