@@ -31,3 +31,4 @@ The warm gain is from finding each sender's step once, and not for each of its l
 
 **`sleep` misses.** No two of its stretches are alike, so its miniature runs for 8,550 ticks. I guessed that a third of the neurons would take a third of the time, but most of it goes on 1,137 projections with a few spikes each.
 Its modules now do three ticks in a row. Following only some of its waves would be quicker, but could miss a late burst.
+At c124b913 it took 5.6 to 6.3 s, `lab` 1.4 to 1.5, `mammal` 2.3 to 2.7 and `cerebellar` 1.7 to 1.9. No first tick has been timed on separate machines since.

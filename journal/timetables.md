@@ -48,3 +48,20 @@ On three made-up surveys like that cluster's, at 1.3 cores a region, it expects 
 
 Not tried: one frame for each sender and node in place of each link, which changes subscriptions and logs; and a receiving thread that sleeps through packets until the next round, which samples cannot afford.
 
+## Results
+
+`benchmarks/hops.py` on 32 quiet cores without AVX-512, in turn, with seeds 41, 42 and 43. The digests were equal, and no tick of `fixed` was late.
+
+| | 145eb1a9 | c124b913 | |
+|---|---|---|---|
+| `regions`, s a second | 1.28, 1.28, 1.27 | 1.16, 1.14, 1.24 | 0.91, where the goal was 0.8 |
+| `fixed`, cores | 5.13, 4.87, 5.02 | 4.17, 4.27, 4.26 | 0.85, where the goal was 0.65 |
+| its messages a tick | 20 to 22 | 12.5 to 13.8 | |
+| `lab` | 0.92, 0.64, 0.78 | 0.72, 0.69, 0.78 | as its placement falls |
+| `tight` | 1.02, 1.01, 1.01 | 1.03, 1.00, 0.99 | level again |
+
+**Both goals are missed.** On these cores `regions` takes over 10 core-seconds a second with 9 compute threads, so computing now limits it. On faster ones it has not been timed in quiet.
+The earlier series, at da6d3f5d with seed 1, gave 0.90 and 0.79. In it, senders that go before all other slices took 0.99 to 1.10 against 1.05 to 1.29, which is within the noise.
+
+I expected the wider limit for rounds to bring `fixed` down to 10 messages a tick. It did not, so that limit was not the cause, and I did not find what is. On a busy machine only a quarter to a half of the gates began a round.
+Counting why they do not is the next thing to do.
