@@ -61,9 +61,11 @@ bool RecordStream::fetched_all() const {
 }
 
 // A leader tells the nodes itself, and one that has yet to hear from it should wait and not refuse.
+// But a node that has been in another run since hears nothing from the leader of a halted one.
 SavedDigest RecordStream::known_limit() const {
   const Progress& progress = cluster_.progress();
-  if (cluster_.leader() != kNoNode) return {};
+  const bool may_have_left = request_.stream != kLogStream && !cluster_.clocked() && !progress.over();
+  if (cluster_.leader() != kNoNode && !may_have_left) return {};
   if (request_.stream == kLogStream) return {omits_upkeep() ? progress.recorded() : progress.entries};
   const auto has_digest = [&](const Progress& known) {
     return request_.stream < known.last_digests.size() &&

@@ -211,8 +211,8 @@ void InputLogMember::describe(const msg::StatusRequest& request, msg::Status& st
                          : describer_.describe(*context_.run, *log, ledger_.progress(), status.progress);
     status.replica.voting = seat_ && log_->voting();
   }
-  // No leader tells the holders which of their ticks are saved, so a reader must.
-  if (!context_.led() && status.progress.last_digests.empty())
+  // A reader must tell the holders that no leader reaches which of their ticks are saved.
+  if ((!context_.led() || !context_.has_clock()) && status.progress.last_digests.empty())
     status.progress.last_digests = ledger_.last_digests();
   if (!seat_) return;
   if (request.notes_from != INT64_MAX) tell_notes(ledger_, request.notes_from, status);

@@ -95,3 +95,18 @@ def test_a_member_whose_setup_is_from_before_an_addition_is_mended(cli):
         assert node.poll() is None
         cli("resume", "run", "--ticks", cli.status("run")["saved_ticks"] + 100)
         await_verified(cli, "run")
+
+
+def test_a_halted_run_is_read_from_a_holder_that_has_been_in_another_run(cli):
+    lab, worker, _ = run_with_a_worker(cli, ENDLESS)
+    cli.wait_for_saved("run", 9000)  # so the first ticks are only in a chunk
+    spikes = cli.export("run", "spikes", "--to", 9000)
+    lab.cut_power()
+    lab.lose_disk(4)
+    lab.relist(*range(7))
+    lab.start(worker, 5, 6)
+    cli(*words("other", 64, model=cli.write(pacemaker(), "other.toml")))
+    lab.start(*lab.others(worker, 5, 6))
+    wait_until(lambda: lab.has_three_voters("run"), "the halted run has a leader")
+    with promise():
+        assert cli.export("run", "spikes").startswith(spikes)
