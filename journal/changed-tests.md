@@ -119,3 +119,14 @@ A model that wrote none of them read the changed lines of the existing tests and
 | `copy_disks` and `lose_disk` in `tests/faults/` | Yes. Only unfinished temporary files are left out, and a lost disk's path is gone at once |
 | `Stages.OfFineStepsGiveTheSameBitsInAnyOrder`, `SomeThreads` | The bits are compared as before. The busy model must now have no stages, and with fine steps the tasks may outnumber the threads |
 | The other changed units | Yes: moved fixtures, new names, and exact figures of new designs. Numerics 1 and 2 keep their digests |
+
+A second model read the changes in `tests/unit/engine`, `tests/unit/realtime` and `cluster.cpp` again, up to 266bcadf.
+
+| test | as strict? |
+|---|---|
+| `UnevenBrain.KeepsTheBitsOfTheFirstRelease` | No. It must ask for numerics 1 now, but then nothing held these brains to their bits in a new run. `KeepsTheBitsOfNumerics3` does |
+| `reference.cpp` | Yes. It takes the deck and the strips from the engine, so it checks the kernels and not the draws |
+| `reference_learning.cpp` | Yes: the same equations in long double |
+| `same_bits_test`, `stages_test` | Yes for the bits. The number of tasks has no bound any more in a model with fine steps |
+| `precedence_test`, `threads_test`, `outlets_test` | Yes: the same assertions, with a second twin that is asked and a renamed field |
+| The deadline check in `cluster.cpp` | Looser by design: a sample may wait unread in a stalled node for under 125 ms. One whose packet came late still fails, with the same 1 ms of allowance |

@@ -12,6 +12,7 @@ struct Brain {
   const char* name;
   Digest outputs;
   Digest states;
+  Digest states_of_numerics_3;
 };
 
 void PrintTo(const Brain& brain, std::ostream* out) { *out << brain.name; }
@@ -32,11 +33,22 @@ TEST_P(UnevenBrain, KeepsTheBitsOfTheFirstRelease) {
   EXPECT_EQ(hash(bytes_of(run.digests())), GetParam().states);
 }
 
-INSTANTIATE_TEST_SUITE_P(Small, UnevenBrain,
-                         testing::Values(Brain{"mammal", 0x4efdd958b8af79ff, 0x01801af352181183},
-                                         Brain{"cerebellar", 0xefc3d4457fd52973, 0x071cb790119e9456},
-                                         Brain{"sleep", 0xc218c5872b75485e, 0x45185524020e548b}),
-                         [](const auto& test) { return test.param.name; });
+// Its draws depend on the strips' widths, which the reference takes from the engine.
+TEST_P(UnevenBrain, KeepsTheBitsOfNumerics3) {
+  const Model model = load_model(fmt::format("{}/{}.toml", MYELIN_ANATOMIES, GetParam().name));
+  Serial serial;
+  Lockstep run(model, {.numerics = 3}, serial, serial);
+  while (run.tick() < 40) run.step();
+  const Digest states = hash(bytes_of(run.digests()));
+  EXPECT_EQ(states, GetParam().states_of_numerics_3) << fmt::format("{:#018x}", states);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Small, UnevenBrain,
+    testing::Values(Brain{"mammal", 0x4efdd958b8af79ff, 0x01801af352181183, 0x375e7124d883a151},
+                    Brain{"cerebellar", 0xefc3d4457fd52973, 0x071cb790119e9456, 0x24a62bc511db8027},
+                    Brain{"sleep", 0xc218c5872b75485e, 0x45185524020e548b, 0x3f4427db1309064c}),
+    [](const auto& test) { return test.param.name; });
 
 }  // namespace
 }  // namespace myelin
