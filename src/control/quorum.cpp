@@ -191,6 +191,17 @@ class QuorumCheck {
     return entries;
   }
 
+  // A ballot that only its leader has synced has committed nothing, but an earlier one may have.
+  std::int64_t committed_at_most() const {
+    if (on_two_disks() >= 0 || !newest().had_a_leader()) return on_two_disks();
+    std::int64_t entries = -1;
+    for (const auto& [name, log] : nodes_) {
+      if (log != &newest() && log->has_log() && log->epoch == newest().epoch)
+        entries = std::max(entries, log->end());
+    }
+    return entries;
+  }
+
   // Members store a commit mark after they have acted on it.
   std::int64_t readable() const {
     if (!logs_) return result_.entries;
@@ -198,11 +209,13 @@ class QuorumCheck {
       return std::max(result_.entries, newest().end());
     // An entry that only one of three members has was not committed, unless another has lost it.
     const bool none_lost = std::cmp_equal(result_.intact, kMembers) &&
-                           count_members(&ReplicaState::spoiled) == 0 && on_two_disks() >= result_.entries;
+                           count_members(&ReplicaState::spoiled) == 0 &&
+                           committed_at_most() >= result_.entries;
     // Only notes follow a run's end. A member that is away may return, and replace one that a single disk
     // has.
     const bool may_be_replaced = over_ && newest().over_at_end && !result_.absent.empty();
-    const std::int64_t limit = none_lost || may_be_replaced ? on_two_disks() : INT64_MAX;
+    std::int64_t limit = none_lost ? committed_at_most() : INT64_MAX;
+    if (may_be_replaced) limit = on_two_disks();
     return std::max(result_.entries, std::min(newest().readable, limit));
   }
 

@@ -124,6 +124,17 @@ TEST_F(QuorumTest, ReadersGetEveryEntryThatMayHaveBeenCommitted) {
   EXPECT_EQ(weighed({{"a", ahead}, {"b", second}, {"c", log_of(7)}}).readable, 53);
 }
 
+TEST_F(QuorumTest, ReadersGetNoEntryThatOnlyANewLeaderHas) {
+  ReplicaState leader = log_of(50);
+  leader.position = {0, 2, 0, 0, 54};
+  leader.readable = 54;
+  ReplicaState former = log_of(50);
+  former.position = {0, 1, 0, 0, 52};
+  const Quorum found = weighed({{"a", leader}, {"b", former}, {"c", log_of(50)}});
+  EXPECT_EQ(found.readable, 52);
+  EXPECT_TRUE(found.lone_entries);
+}
+
 TEST_F(QuorumTest, ReadersGetNoNoteThatAnAbsentMemberCouldReplace) {
   ReplicaState noted = ended(50);
   noted.position = {0, 2, 0, 0, 52};

@@ -80,8 +80,10 @@ TEST(Track, LongSilencesBetweenSpikesAreReadLikeAnyOtherTicks) {
       track.drop_before(track.to() - kept);
       if (track.to() % 1000 > 15) continue;
       Tick tick = track.from();
-      track.read(tick, kLastTick,
-                 [&](Track::Values values) { return values.size() == size_at(tick) && ++tick < kLastTick; });
+      track.read(tick, kLastTick, [&](Track::Values values) {
+        if (values.size() != size_at(tick)) return false;
+        return ++tick < kLastTick;
+      });
       ASSERT_EQ(tick, track.to()) << kept;
     }
   }
