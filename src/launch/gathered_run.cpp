@@ -15,6 +15,7 @@
 #include "launch/interrupts.h"
 #include "launch/partial_folder.h"
 #include "launch/received_folder.h"
+#include "platform/posix/descriptor_budget.h"
 #include "platform/posix/posix_files.h"
 #include "protocol/entries.h"
 #include "store/chunks.h"
@@ -27,8 +28,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kBatchesAtOnce = 8;
 constexpr std::int64_t kChunksInBatch = 16;
+
+// So many are written, and as many synced. Each keeps its files open.
+std::size_t batches_at_once() {
+  constexpr std::size_t kMostBatches = 8;
+  return std::max<std::size_t>(1,
+                               posix::descriptor_budget(kMostBatches * kChunksInBatch, 4) / kChunksInBatch);
+}
 
 // Positions [from, to) of a stream, and the node in whose folder readers look first.
 struct Extent {
@@ -103,7 +110,7 @@ class Copier {
     // Each open batch fetches its next chunk while the others have their turns.
     std::deque<OpenBatch> open;
     for (auto next = batches.begin(); next != batches.end() || !open.empty(); open.pop_front()) {
-      for (; next != batches.end() && open.size() < kBatchesAtOnce; ++next) {
+      for (; next != batches.end() && open.size() < most_batches_; ++next) {
         open.push_back({*next, next->from,
                         ChunkReader(reader_, {next->stream, next->from, next->to}, interrupted),
                         open_files(to_.node_data(next->home))});
@@ -176,7 +183,7 @@ class Copier {
 
   // Files that are synced once all are written share the file system's commits.
   void start_sync(OpenBatch& batch) {
-    await_syncs(kBatchesAtOnce - 1);
+    await_syncs(most_batches_ - 1);
     const auto sync = [run = to_.setup()->id, extent = batch.extent](std::unique_ptr<Files> files) {
       for (std::int64_t start = extent.from; start < extent.to; start += kChunkPositions)
         files->sync(layout::chunk(run, extent.stream, start));
@@ -186,6 +193,7 @@ class Copier {
 
   StreamReader reader_;
   const RunFolder& to_;
+  const std::size_t most_batches_ = batches_at_once();
   std::uint64_t bytes_ = 0;
   std::deque<std::future<void>> syncs_;
 };

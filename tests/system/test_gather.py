@@ -2,11 +2,12 @@
 
 import shutil
 import signal
+import subprocess
 
 import pytest
 from cluster import Cluster
-from harness import wait_until
-from models import noisy_ring
+from harness import PATIENCE_S, wait_until
+from models import cells, module, noisy_ring
 
 ENDLESS = 10**7
 
@@ -96,3 +97,11 @@ def test_damage_is_named_and_never_passed_on(myelin, tmp_path):
     for outcome in tmp_path.glob("gathered/nodes/*/*/outcome"):
         outcome.unlink()
     assert "outcome is missing" in myelin("verify", "gathered", status=1).stdout
+
+
+def test_many_chunks_are_gathered_with_few_open_files(myelin, tmp_path):
+    model = "".join(module(f"m{index}", cells("p", 2, "IF_curr_exp", i_offset=1.0)) for index in range(8))
+    myelin.run(myelin.write(model), "run", 40_000)
+    command = ["prlimit", "--nofile=64", myelin.program, "gather", "run", "--out", "gathered"]
+    subprocess.run(command, cwd=tmp_path, env=myelin.environment, timeout=PATIENCE_S, check=True)
+    assert myelin.digest("gathered") == myelin.digest("run")
