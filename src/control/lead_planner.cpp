@@ -167,6 +167,17 @@ bool LeadPlanner::is_needed(ModuleId module, NodeId helper) const {
   return own && *own <= least + kTellingLag && most > *own + kTellingLag;
 }
 
+// A helper's disk counts for saving, so it may have the only second copy of saved ticks.
+bool LeadPlanner::is_safe_without_helpers(ModuleId module) const {
+  const Homes staying = context_.placement.staying(module);
+  const Tick saved = context_.progress.saved;
+  return context_.run->domains.spread(staying) && std::ranges::all_of(staying, [&](NodeId node) {
+           const CopyStatus* status = answers(node) ? detector_.status(module, node) : nullptr;
+           return status != nullptr && detector_.can_store(node) && status->base <= saved &&
+                  status->durable >= saved && status->lists_lacking == 0;
+         });
+}
+
 Rebalancing LeadPlanner::stand_down(bool overloaded, bool helpers_too) const {
   const Placement& placement = context_.placement;
   Rebalancing released;
@@ -177,9 +188,15 @@ Rebalancing LeadPlanner::stand_down(bool overloaded, bool helpers_too) const {
     entry::Move move{
         .module = module, .holders = placement.holders[module], .leader = overloaded ? leader : kNoNode};
     const auto goes = [&](const Holder& holder) {
-      return helpers_too && holder.helps && holder.node != move.leader && !is_needed(module, holder.node);
+      return holder.helps && (context_.progress.is_draining(holder.node) ||
+                              (helpers_too && holder.node != move.leader && !is_needed(module, holder.node)));
     };
-    if (std::erase_if(move.holders, goes) > 0 || move.leader != leader)
+    if (is_safe_without_helpers(module)) std::erase_if(move.holders, goes);
+    // Otherwise it goes on storing, until the repair finds that the others have everything.
+    for (Holder& holder : move.holders) {
+      if (goes(holder)) holder = {holder.node};
+    }
+    if (move.holders != placement.holders[module] || move.leader != leader)
       released.place.moves.push_back(std::move(move));
   }
   return released;

@@ -34,6 +34,7 @@ class LeadPlanner {
   LeadBalance::Candidates candidates(Source last) const;
   Rebalancing share_out(const Costs& costs) const;
   bool is_needed(ModuleId module, NodeId helper) const;
+  bool is_safe_without_helpers(ModuleId module) const;
   Rebalancing stand_down(bool overloaded, bool helpers_too) const;
 
   const RunContext& context_;

@@ -76,6 +76,37 @@ TEST_F(LateRunWithReservesTest, AHelperThatTurnsSlowGoesThoughTheOverloadLasts) 
   EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
 }
 
+TEST_F(LateRunWithReservesTest, AHelperHoldsOnWhileAHolderLacksSavedTicks) {
+  const auto holders = [&] {
+    return context.placement.holders[0].size() + context.placement.holders[1].size();
+  };
+  work = {4, 4};
+  set_lag(200);
+  machines[1].slowness = 3;
+  play(300 * kMillisecond);
+  ASSERT_EQ(holders(), 5);
+  machines[1].slowness = 1;
+  machines[1].disk_lag = 150;
+  machines[2].slowness = machines[3].slowness = 5;
+  play(3 * kSecond);
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
+  EXPECT_EQ(holders(), 5);
+  machines[1].disk_lag = 0;
+  play(200 * kMillisecond);
+  EXPECT_EQ(holders(), 4);
+}
+
+TEST_F(LateRunWithReservesTest, AHelperThatIsDrainedGoesThoughTheOverloadLasts) {
+  work = {4, 4};
+  set_lag(200);
+  machines[1].slowness = 3;
+  play(3 * kSecond);
+  ASSERT_EQ(computing().size(), 5);
+  context.progress.draining = {2, 3};
+  play(kSecond);
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
+}
+
 TEST_F(LateRunWithReservesTest, NothingChangesWhereNothingWouldBeGained) {
   const std::int64_t version = context.placement.version;
   for (int round = 0; round < 20; ++round) {

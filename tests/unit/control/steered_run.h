@@ -15,6 +15,7 @@ class SteeredRun : public ::testing::Test, protected LoneNode {
     Nanos round_trip = kMillisecond;
     Tick lag = -8;
     Tick computed = 0;
+    Tick disk_lag = 0;
     std::int64_t memory = 0;
     HopStages stages;
   };
@@ -47,7 +48,7 @@ class SteeredRun : public ::testing::Test, protected LoneNode {
       report.copies.push_back({{.module = module,
                                 .computed = machine.computed,
                                 .live = true,
-                                .durable = due,
+                                .durable = due - machine.disk_lag,
                                 .held = due,
                                 .tick_cost = cost}});
       machine.stages.round_trip.add(machine.round_trip);
