@@ -26,7 +26,10 @@ void Shipper::receive(NodeId from, const msg::Fetch& fetch) {
   const bool under_way = asker.held_up() || context_.host.backlog(from, asker.channel()) > 0;
   const msg::Fetch before = std::exchange(asker.fetch, fetch);
   const bool promoted = fetch.in_reserve != before.in_reserve;
-  if (promoted) asker.transfer.reset();
+  if (promoted) {
+    asker.transfer.reset();
+    asker.sent_until = 0;
+  }
   if (promoted || !under_way || fetch.from != before.from || fetch.reach != before.reach)
     asker.waiting = true;
 }
@@ -65,7 +68,11 @@ void Shipper::answer(NodeId to, Asker& asker, const Tail& tail, Tick confirmed) 
   if (fetch.in_reserve && tail.bytes() > kMostReserveBytes) return;
   const bool afresh = fetch.from < tail.start();
   if (afresh && !starts_early_enough(tail, context_.run->options.first_tick, saved)) return;
-  if (congested(to, asker, kMaxBacklog)) return;
+  // An asker that computes renews its fetch with each block. Sending the same blocks behind each other would
+  // fill the wire, so they wait until it is free.
+  const bool repeats =
+      !afresh && fetch.from < asker.sent_until && context_.now < asker.sent_blocks_at + kCrossingTime;
+  if (congested(to, asker, repeats ? 0 : kMaxBacklog)) return;
 
   if (afresh) asker.transfer.reset();
   if (asker.transfer) fetch.checkpoint = kMaxTick;
@@ -109,6 +116,8 @@ void Shipper::send(NodeId to, Asker& asker, msg::Shipment shipment, const Tail& 
     asker.sent_checkpoint = shipment.checkpoints.back()->tick;
     asker.sent_at = context_.now;
   }
+  asker.sent_until = std::min(shipment.blocks.back()->to(), tail.end());
+  asker.sent_blocks_at = context_.now;
   std::size_t bytes = 0;
   for (const BlockPtr& block : shipment.blocks) bytes += block->bytes();
   for (const CheckpointPtr& checkpoint : shipment.checkpoints) bytes += checkpoint->state.size();

@@ -39,6 +39,8 @@ class Shipper {
     // A fetch that has crossed this checkpoint on the wire must not get it again.
     Tick sent_checkpoint = 0;
     Nanos sent_at = 0;
+    Tick sent_until = 0;  // the end of the whole blocks in the last shipment
+    Nanos sent_blocks_at = 0;
 
     Channel channel() const { return fetch.in_reserve ? Channel::kTrickle : Channel::kBulk; }
     bool held_up() const { return encoding || (transfer && transfer->shipment.afresh); }

@@ -46,6 +46,26 @@ TEST_F(ShipperTest, AComputingTwinGetsBlocksOnlyOnceItIsTwoBehind) {
   EXPECT_TRUE(std::get<msg::Shipment>(sent[0].second).checkpoints.empty());
 }
 
+TEST_F(ShipperTest, BlocksOnABusyWireAreNotSentAgainForEachOneThatTheAskerComputes) {
+  Tail tail = Tail::at_first_tick(0, 0);
+  while (tail.end() < 10 * kBlockTicks) tail.extend(testing::block_at(tail.end()));
+  Shipper shipper(context);
+  const auto fetch_from = [&](Tick block) {
+    shipper.receive(1, {.module = 0, .from = block * kBlockTicks});
+    shipper.poll(tail, 0);
+  };
+  backlogs[1] = 1000;
+  for (Tick block = 0; block < 5; ++block) fetch_from(block);
+  EXPECT_EQ(sent.size(), 1);
+
+  while (tail.end() < 12 * kBlockTicks) tail.extend(testing::block_at(tail.end()));
+  fetch_from(10);
+  EXPECT_EQ(sent.size(), 2) << "new blocks do not wait";
+  fetch_from(11);
+  run_for(kSecond, [&] { shipper.poll(tail, 0); });
+  EXPECT_EQ(sent.size(), 3) << "they may have been lost";
+}
+
 TEST_F(ShipperTest, ALargeCheckpointGoesInSmallPiecesAndCountsOnlyIfAllCome) {
   Tail tail = Tail::at_first_tick(0, 0);
   Block block = testing::example_block(0);
