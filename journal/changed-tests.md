@@ -130,3 +130,5 @@ A second model read the changes in `tests/unit/engine`, `tests/unit/realtime` an
 | `same_bits_test`, `stages_test` | Yes for the bits. The number of tasks has no bound any more in a model with fine steps |
 | `precedence_test`, `threads_test`, `outlets_test` | Yes: the same assertions, with a second twin that is asked and a renamed field |
 | The deadline check in `cluster.cpp` | Looser by design: a sample may wait unread in a stalled node for under 125 ms. One whose packet came late still fails, with the same 1 ms of allowance |
+
+A third model found the changes to `copy_test` and the simulation's `operator.cpp` as strict as before. A fourth read `scenario.cpp`, which now also varies the timetable and automatic copies by seed, and changes no bound.

@@ -26,3 +26,7 @@ A piece covers much the same strips in every tick, so their targets' records and
 | without learning, seven threads | 0.22 (0.22 to 0.24) | 0.22 (0.21 to 0.24) |
 
 The same comparison on a machine with a load of 50 gave 0.9 to 4.1 for either commit, even on reserved cores at a high priority, and said nothing.
+
+## A wrong guess
+
+I took a node to have the threads that the run's setup gives it. It can have more, and such a thread then claimed pieces past the end. A simulated fork crashed on that.

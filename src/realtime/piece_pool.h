@@ -29,6 +29,8 @@ class PiecePool {
   std::optional<std::uint32_t> take(unsigned thread) {
     std::uint32_t untaken = untaken_;
     if (untaken == 0 || !untaken_.compare_exchange_strong(untaken, untaken - 1)) return std::nullopt;
+    // A node may have more threads than the run was planned with.
+    thread %= threads_;
     // One is now reserved, so the stage cannot end, and the search does.
     const std::uint32_t first = thread * count_ / threads_;
     for (std::uint32_t piece = first; piece < (thread + 1) * count_ / threads_; ++piece) {

@@ -16,6 +16,12 @@ TEST(PiecePool, AThreadTakesItsOwnFirstAndThenThoseThatOthersWouldTakeLast) {
   EXPECT_THAT(taken, ::testing::ElementsAre(2, 3, 1, 0, 5, 4));
 }
 
+TEST(PiecePool, AThreadBeyondThePlannedOnesSharesTheirPieces) {
+  PiecePool pool(2);
+  pool.fill(4);
+  EXPECT_EQ(pool.take(5), 2);
+}
+
 TEST(PiecePool, GivesEachPieceOnceWhileStagesChangeInSize) {
   constexpr std::uint32_t kStages = 200;
   PiecePool pool(4);
