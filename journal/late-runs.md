@@ -71,3 +71,24 @@ No run was on time again by its end. Every record equalled its replay's, but for
 
 In the third round the release nearly kept pace before the burst, and the newer commit did not. I have not traced that. One possible cause was that a moment of overload made copies follow until the run
 was on time, which now ends after a second. Real costs are also noisier than simulated ones: one run called over 20 helpers.
+
+## Near full load, without a burst
+
+**This is worse than the release, and not mended.** `lab --neurons 20000` ran for 5,000 ticks on a quiet Zen 3, with `--nodes 10 --threads 2 --compute-nodes 8 --link-delay 0.8+0.6 --rover`.
+In five rounds 7f0c310 had 4,826, 153, 303, 2,687 and 439 late ticks. d0833b39 had 4,975, 1,744, 3,762, 4,940 and 937, and took 19% more CPU time.
+I suspected the controller, and ran 4,000 ticks of 36,000 neurons on a faster machine that was nearly quiet, three times in turn. Digests were not compared.
+
+| | 7f0c310 | 7c0e2994: timetables, no controller | with the controller and 8350b5c2 |
+|---|---|---|---|
+| messages, thousands | 160, 171, 190 | 216, 211, 222 | 362, 411, 402 |
+| `cpu_s` | 71.0, 73.2, 76.8 | 75.6, 74.9, 76.6 | 80.1, 80.9, 80.8 |
+| late ticks | 0, 543, 2,891 | 1,173, 1,106, 1,957 | 1,753, 1,909, 1,874 |
+
+The messages have doubled, and the controller does not send them. No helper was called, and with `Precedence` switched off there were still 389 to 399 thousand.
+At the planner's own price, `kMessageCores` at either end, the further 220 thousand cost 6.5 s, which is about the loss of 7 s.
+
+The likely cause is the [timetable](timetables.md). The planner chooses its departures by the pace of loops, and charges their messages no cores. It also counts a departure as one message, though small modules send by themselves unless the plan is crowded:
+it expected 43 messages a tick, and 100 were received. Waiting for all modules gave 320 to 354 thousand. With 32,000 neurons it chose three departures, and 3,000 ticks with one, two and three took 206, 247 and 306 thousand messages.
+By then the machine was busy. Neither change showed a gain in CPU time or lateness there, so neither was made.
+
+Each binary also kept its own trial, and so its own placement. One `check` of the newest gave 8.7 cores a copy, against 7.1 to 7.2 for the others. A fair series needs a new trial in each round.
