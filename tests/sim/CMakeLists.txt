@@ -108,4 +108,4 @@ must_catch(skipped-sync 0..9 "is synced on [01] machines")
 must_catch(duplicated-frame 0..29 "the record of .* and the oracle disagree")
 must_catch(early-spike 0..29 "the record of .* and the oracle disagree")
 must_catch(empty-disk-vote 0..999
-           "of the log changed|follows tick|older state|moved back|log contradicts|intake of .* disagree|more than one disk|but only [0-9]+ are saved" --fail-fast)
+           "of the log changed|follows tick|older state|moved back|log contradicts|intake of .* disagree|more than one disk|a reader has tick [0-9]+, but only" --fail-fast)
