@@ -135,3 +135,5 @@ A third model found the changes to `copy_test` and the simulation's `operator.cp
 
 `sim.catches_empty-disk-vote` now also accepts a reader's tick past the saved mark, which is how seed 363 fails. Another model traced it to the plant: the emptied member elects one that rewrites six committed entries.
 It found the test slightly looser, since an unrelated early read would match too. The judge should require equal saved marks at equal counts of entries, and the test accept that complaint instead. That is not built.
+
+`test_input_logs_older_than_what_modules_took_in_are_refused` failed once, since a reader had copied the newest log to `kept.log`, and `resume` rightly went on from it. The test now removes that copy too. Another model found it as strict.

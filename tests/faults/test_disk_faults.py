@@ -153,6 +153,9 @@ def test_input_logs_older_than_what_modules_took_in_are_refused(launch, tmp_path
     rig.until_saving(1000)
     rig.crash_everything()
     rig.recorder.close()
+    # A reader may have copied the newest log since the crash, and that copy must go too.
+    for path in tmp_path.glob("run/nodes/*/*/input-log/kept.log"):
+        path.unlink()
     for path, content in backups.items():
         path.write_bytes(content)
     assert re.search(r"the input log lacks ticks \d+ to \d+", rig.myelin("resume", "run", status=1).stderr)
