@@ -11,7 +11,7 @@ CPP_FILES = $(call find_files,src tests benchmarks python,-name '*.cpp' -o -name
 PYTHON_SOURCE = $(call find_files,benchmarks python tools examples,-name '*.py')
 
 .PHONY: build build-tests demo test test-cpp test-spec test-python sanitize sanitize-address sanitize-thread
-.PHONY: lint format wheel clean packages packages-test configure configure-python
+.PHONY: lint format ros wheel clean packages packages-test configure configure-python
 
 build: configure
 	cmake --build $(BUILD) --parallel $(JOBS) --target myelin
@@ -35,7 +35,7 @@ test-spec: packages
 	nice spec/check.sh
 
 # Tests send SIGINT and SIGHUP, which a job in the background or under nohup would inherit as ignored.
-test-python: build-tests packages-test
+test-python: build-tests packages-test ros
 	env --default-signal=INT,HUP --unset=MAKEFLAGS $(VENV)/pytest --numprocesses $(PYTEST_JOBS) --dist worksteal
 
 sanitize: sanitize-address sanitize-thread
@@ -78,4 +78,11 @@ configure-python: configure $(VENV)/.installed
 $(VENV)/.installed: requirements-dev.txt | packages
 	test -x $(VENV)/pip || python3 -m venv .venv
 	$(VENV)/pip install --quiet --requirement $<
+	touch $@
+
+ros: .venv-ros/.installed
+
+.venv-ros/.installed: requirements-ros.txt | $(VENV)/.installed
+	$(VENV)/python -m venv $(@D)
+	$(@D)/bin/pip install --quiet --requirement $<
 	touch $@
