@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "bindings.h"
+#include "client/actuator_lookup.h"
 #include "client/figures.h"
 #include "rover/rover.h"
 #include "stream.h"
@@ -43,6 +44,10 @@ std::vector<float> flat(const Sample& values) { return {values.data(), values.da
 // Keeps the GIL: taking it back from a busy thread could cost several ticks.
 Receipt send(const OpenConnection& link, const std::string& sensor, Tick tick, const Sample& values) {
   return link.get()->send(sensor, tick, flat(values));
+}
+
+void offer(const OpenConnection& link, const std::string& sensor, const Sample& values) {
+  link.get()->offer(sensor, flat(values));
 }
 
 using Numbers = py::array_t<double, py::array::c_style | py::array::forcecast>;
@@ -198,18 +203,35 @@ std::optional<std::string> result(const Receipt& receipt, double timeout) {
   return outcome == Receipt::Outcome::kAccepted ? "accepted" : "late";
 }
 
+// Gives the GIL up only if it has to wait.
+py::object actuator_value(const std::function<std::optional<ActuatorValue>(Nanos)>& get, double timeout) {
+  std::optional<ActuatorValue> value = get(0);
+  if (!value && timeout > 0) value = without_gil([&] { return get(to_nanos(timeout)); });
+  if (!value) return py::none();
+  return py::make_tuple(value->tick, to_array(std::move(value->values)));
+}
+
 py::object next_value(ActuatorReader& reader, double timeout) {
-  std::optional<ActuatorValue> value = reader.next(0);
-  if (!value && timeout > 0) value = without_gil([&] { return reader.next(to_nanos(timeout)); });
-  if (value) return py::make_tuple(value->tick, to_array(std::move(value->values)));
-  if (reader.finished()) throw py::stop_iteration();
-  return py::none();
+  py::object value = actuator_value([&](Nanos wait) { return reader.next(wait); }, timeout);
+  if (value.is_none() && reader.finished()) throw py::stop_iteration();
+  return value;
+}
+
+using OpenLookup = Closable<std::shared_ptr<ActuatorLookup>>;
+
+py::object value_at(const OpenLookup& open, Tick tick, double timeout) {
+  return actuator_value([tick, lookup = *open.get()](Nanos wait) { return lookup->at(tick, wait); }, timeout);
+}
+
+py::object value_now(const OpenLookup& open, double timeout) {
+  return actuator_value([lookup = *open.get()](Nanos wait) { return lookup->now(wait); }, timeout);
 }
 
 }  // namespace
 
 void bind_connection(py::module_& module) {
   py::class_<Receipt>(module, "Receipt").def("done", &Receipt::done).def("result", result);
+  py::class_<OpenLookup>(module, "ActuatorLookup").def("at", value_at).def("now", value_now);
   py::class_<StepCall>(module, "StepCall").def(py::init(&step_call));
   py::class_<OpenConnection>(module, "Connection")
       .def(py::init(&open_connection))
@@ -238,6 +260,11 @@ void bind_connection(py::module_& module) {
       .def("time_until", time_until)
       .def("wait_until_running", wait_until_running)
       .def("send", send)
+      .def("offer", offer)
+      .def("actuator_lookup",
+           [](const OpenConnection& link, const std::string& name) {
+             return OpenLookup(link.get()->actuator_lookup(name));
+           })
       .def("set", set)
       .def("set_projection", change_projection)
       .def("silence", silence)

@@ -5,6 +5,7 @@
 
 from ._core import VERSION as _VERSION
 from ._core import InputError, RunError
+from .actuators import Actuator
 from .connection import Connection, Receipt, connect
 from .model import Model, Module, Population
 from .plasticity import dopamine, stdp, teacher, tsodyks
@@ -31,6 +32,7 @@ __version__ = _VERSION
 
 __all__ = [
     "PROGRAM",
+    "Actuator",
     "Connection",
     "ForkInfo",
     "Input",

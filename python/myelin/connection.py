@@ -23,6 +23,7 @@ from ._links import Links, open_links
 from ._waiting import in_slices, in_thread
 from ._weak import WeakBag
 from ._weights import SynapseKeys
+from .actuators import Actuator
 from .model import Group
 from .records import Input, Intervention, Lesion, SpikeBatch, Status, ValueBatch, run_info
 from .rules import Synapses
@@ -182,12 +183,19 @@ class Connection:
         yield from range(tick, self.saved())
 
     def send(self, sensor: str, tick: int, values: ArrayLike) -> Receipt:
-        """Offers a sample for `tick`. Never blocks.
+        """Sends a sample for `tick`. Never blocks.
 
         Raises InputError for a malformed sample or a run that takes none. Warns of lasting refusals.
         """
         sample = _arrays.sample(self._sensors.get(sensor), values)
         return Receipt(self._links.for_input().send(sensor, _arrays.tick(tick), sample), self)
+
+    def offer(self, sensor: str, values: ArrayLike) -> None:
+        """A sample for the present moment of a paced run. Of those offered during a tick, the newest is sent.
+
+        It never blocks, and raises and warns as send() does.
+        """
+        self._links.for_input().offer(sensor, _arrays.sample(self._sensors.get(sensor), values))
 
     def set(self, group: Group, tick: float, *, neurons: ArrayLike | None = None, **params: Any) -> Receipt:
         """Changes parameters, variables or `spike_ticks`, from `tick` plus the module's delay on.
@@ -288,12 +296,12 @@ class Connection:
         link.begin_step(call, confirm)
         return in_slices(link.finish_step) or {}
 
-    def actuator(self, name: str, start: int | None = None) -> Stream[tuple[int, NDArray[np.float32]]]:
+    def actuator(self, name: str, start: int | None = None) -> Actuator:
         """Pairs of tick and values as they are computed, from now or from `start`: each once, in order."""
         _check_ticks(start or 0, None)
         source = self._links.past_resume().actuator(name, start)
         self._readers.add(source)
-        return Stream(source, lambda tick, values: (tick, values), owner=self)
+        return Actuator(source, name, self._links, owner=self)
 
     def spikes(
         self, modules: Modules = None, start: int = 0, stop: int | None = None, follow: bool = True

@@ -125,11 +125,15 @@ Nanos Client::poll() {
   claims_.poll(out);
   commands_.poll(out);
   inspections_.poll(out);
-  std::erase_if(actuators_, [&](const auto& actuator) {
-    const bool dropped = actuator.use_count() == 1;
-    dropped ? actuator->cancel(out) : actuator->poll(out);
-    return dropped;
-  });
+  const auto dropped =
+      std::ranges::partition(actuators_, [](const auto& each) { return each.use_count() > 1; });
+  const std::ranges::subrange kept(actuators_.begin(), dropped.begin());
+  for (const auto& actuator : dropped) {
+    // An actuator's streams share one subscription.
+    if (std::ranges::count(kept, actuator->feed(), &ActuatorStream::feed) == 0) actuator->cancel(out);
+  }
+  actuators_.erase(dropped.begin(), dropped.end());
+  for (const auto& actuator : actuators_) actuator->poll(out);
   std::erase_if(streams_, [](const auto& entry) { return entry.second.use_count() == 1; });
   for (const auto& [id, stream] : streams_) stream->poll(out);
   return out.wake;

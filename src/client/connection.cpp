@@ -9,9 +9,11 @@
 
 #include "base/default_float_mode.h"
 #include "base/errors.h"
+#include "client/actuator_lookup.h"
 #include "client/certain_progress.h"
 #include "client/last_step.h"
 #include "client/names.h"
+#include "client/newest_sample.h"
 #include "client/refusal_watch.h"
 #include "client/session.h"
 #include "client/standstill.h"
@@ -126,10 +128,17 @@ bool ActuatorReader::finished() const {
   return session_->look([&](Client&, Nanos) { return stream_->finished(); });
 }
 
+std::optional<ActuatorValue> ActuatorReader::at(Tick tick, Nanos timeout) {
+  return lookup_->at(tick, timeout);
+}
+
+std::optional<ActuatorValue> ActuatorReader::now(Nanos timeout) { return lookup_->now(timeout); }
+
 Connection::Connection(RunFolder folder)
     : folder_(std::move(folder)),
       session_(std::make_shared<Session>(folder_)),
       refusals_(std::make_shared<RefusalWatch>()),
+      newest_(setup().model.sensors.size()),
       last_step_(std::make_shared<LastStep>()),
       warn_(log_warning) {
   for (const Sensor& sensor : setup().model.sensors) {
@@ -270,12 +279,31 @@ Receipt Connection::send(const std::string& sensor, Tick tick, std::vector<float
   const std::uint32_t index = index_by_name(setup().model.sensors, "sensor", sensor);
   check_sample(setup(), index, tick, values);
   give_warnings();
-  return offer(index, {tick, std::move(values)}, setup().options.lockstep ? Route::kInTurn : Route::kDirect);
+  return submit(index, {tick, std::move(values)}, setup().options.lockstep ? Route::kInTurn : Route::kDirect);
+}
+
+void Connection::offer(const std::string& sensor, std::vector<float> values) {
+  const DefaultFloatMode mode;
+  const std::uint32_t index = index_by_name(setup().model.sensors, "sensor", sensor);
+  check_sample(setup(), index, setup().options.first_tick, values);
+  if (!setup().options.paced)
+    throw InputError("a run in lock-step has no clock to offer a sample by: give it to step() or send()");
+  give_warnings();
+  Session& session = *session_of(index);
+  session.change([&](Client&) {
+    if (newest_[index] == nullptr) {
+      const auto newest = std::make_shared<NewestSample>(
+          index, [refusals = refusals_, sensor](const auto& answer) { refusals->note(sensor, answer); });
+      session.after_events([newest](Client& client, Nanos now) { return newest->poll(client, now); });
+      newest_[index] = newest.get();
+    }
+    session.look([&](Client& client, Nanos now) { newest_[index]->replace(std::move(values), client, now); });
+  });
 }
 
 Receipt Connection::send_unchecked(const std::string& sensor, Tick tick, std::vector<float> values) {
-  return offer(index_by_name(setup().model.sensors, "sensor", sensor), {tick, std::move(values)},
-               Route::kDirect);
+  return submit(index_by_name(setup().model.sensors, "sensor", sensor), {tick, std::move(values)},
+                Route::kDirect);
 }
 
 Receipt Connection::intervene(Tick tick, Intervention intervention) {
@@ -289,10 +317,15 @@ Receipt Connection::intervene(Tick tick, Intervention intervention) {
   give_warnings();
   // A connection that only intervenes goes on following the others' steps.
   const bool supplies = session_->look([&](Client&, Nanos) { return steps_ != nullptr; });
-  return offer(sensor, {tick, std::move(packed)}, supplies ? Route::kInTurn : Route::kDirect);
+  return submit(sensor, {tick, std::move(packed)}, supplies ? Route::kInTurn : Route::kDirect);
 }
 
-Receipt Connection::offer(std::uint32_t index, Sample sample, Route route) {
+const std::shared_ptr<Session>& Connection::session_of(std::uint32_t sensor) const {
+  const std::optional<Lane> lane = lane_of(setup(), setup().model.sensors[sensor]);
+  return lane ? lanes_.at(*lane) : session_;
+}
+
+Receipt Connection::submit(std::uint32_t index, Sample sample, Route route) {
   const Sensor& sensor = setup().model.sensors[index];
   std::string single;
   if (sensor.takes_interventions()) {
@@ -309,8 +342,7 @@ Receipt Connection::offer(std::uint32_t index, Sample sample, Route route) {
     single.empty() ? refusals->note(name, answer) : refusals->note_single(single, answer, read);
     promise->set_value(answer);
   };
-  const std::optional<Lane> lane = lane_of(setup(), sensor);
-  const std::shared_ptr<Session>& session = lane ? lanes_.at(*lane) : session_;
+  const std::shared_ptr<Session>& session = session_of(index);
   receipt.session_ = session;
   session->change([&](Client& client) {
     route == Route::kInTurn ? steps(client).offer(index, std::move(sample), keep)
@@ -321,15 +353,17 @@ Receipt Connection::offer(std::uint32_t index, Sample sample, Route route) {
 
 std::size_t Connection::unanswered() {
   std::size_t count = 0;
-  const auto add = [&](Client& client, Nanos) {
-    for (std::uint32_t sensor = 0; sensor < setup().model.sensors.size(); ++sensor)
-      count += client.sensor(sensor).unanswered();
+  const auto add = [&](const std::shared_ptr<Session>& session) {
+    session->look([&](Client& client, Nanos) {
+      for (std::uint32_t sensor = 0; sensor < newest_.size(); ++sensor) {
+        count += client.sensor(sensor).unanswered();
+        if (session == session_of(sensor) && newest_[sensor] && newest_[sensor]->waiting()) ++count;
+      }
+      if (session == session_ && steps_) count += steps_->held_back();
+    });
   };
-  session_->look([&](Client& client, Nanos now) {
-    add(client, now);
-    count += steps_ ? steps_->held_back() : 0;
-  });
-  for (const auto& [lane, session] : lanes_) session->look(add);
+  add(session_);
+  for (const auto& [lane, session] : lanes_) add(session);
   return count;
 }
 
@@ -430,6 +464,7 @@ std::optional<NamedValues> Connection::finish_step(Nanos timeout) {
     throw;
   }
   last_step_->ended(LastStep::Ending::kReturned);
+  *stepped_ = stepped().value_or(0);
   return named;
 }
 
@@ -450,7 +485,13 @@ ActuatorReader Connection::actuator(const std::string& name, Tick from) {
   ActuatorReader reader;
   reader.session_ = session_;
   reader.stream_ = session_->change([&](Client& client) { return client.actuator(index, from); });
+  reader.lookup_ = actuator_lookup(name);
   return reader;
+}
+
+std::shared_ptr<ActuatorLookup> Connection::actuator_lookup(const std::string& name) {
+  const std::uint32_t index = index_by_name(setup().model.actuators, "actuator", name);
+  return std::make_shared<ActuatorLookup>(session_, index, stepped_);
 }
 
 void Connection::on_actuator(const std::string& name, std::function<void(const ActuatorValue&)> handle,

@@ -13,7 +13,9 @@
 namespace myelin {
 
 enum class Lane : std::uint8_t;
+class ActuatorLookup;
 class LastStep;
+class NewestSample;
 class RefusalWatch;
 class Session;
 class Steps;
@@ -39,14 +41,22 @@ class Receipt {
 
 class ActuatorReader {
  public:
-  // Nothing once the run has ended, or if the time runs out: finished() tells which. Throws RunError.
+  // Each tick as it is computed, which is up to the run's lead before it is due. Nothing once the run has
+  // ended, or if the time runs out: finished() tells which. Throws RunError.
   std::optional<ActuatorValue> next(Nanos timeout = kNever);
   bool finished() const;
+
+  // The next two take nothing from next(), and give nothing only if the time runs out. They throw RunError.
+  // This waits until the tick is computed. It throws InputError if the run is to have no such tick.
+  std::optional<ActuatorValue> at(Tick tick, Nanos timeout = kNever);
+  // The newest that is due by the clock and has come. It waits for a first, but not for a run that is late.
+  std::optional<ActuatorValue> now(Nanos timeout = kNever);
 
  private:
   friend class Connection;
   std::shared_ptr<Session> session_;
   std::shared_ptr<ActuatorStream> stream_;
+  std::shared_ptr<ActuatorLookup> lookup_;
 };
 
 class Connection {
@@ -92,6 +102,9 @@ class Connection {
 
   // Never blocks. Throws InputError for an unknown sensor, a malformed sample, or a run that takes none.
   Receipt send(const std::string& sensor, Tick tick, std::vector<float> values);
+  // A sample for the present moment of a paced run. Of those that are offered during a tick, the newest is
+  // sent. It never blocks, and throws as send() does.
+  void offer(const std::string& sensor, std::vector<float> values);
   // Leaves every check to the input log, and so every error to the receipt.
   Receipt send_unchecked(const std::string& sensor, Tick tick, std::vector<float> values);
   // Logs a change that acts from `tick` plus its module's delay on. Like send(), it never blocks and throws
@@ -134,7 +147,9 @@ class Connection {
 
   // Each tick once, in order. Throws InputError for an unknown actuator.
   ActuatorReader actuator(const std::string& name, Tick from = msg::kFromNow);
-  // The same with less latency: `handle` runs on the connection's own thread until the connection closes.
+  // Only a reader's at() and now().
+  std::shared_ptr<ActuatorLookup> actuator_lookup(const std::string& name);
+  // A reader with less latency: `handle` runs on the connection's own thread until the connection closes.
   // It may send and ask for the time, but must not wait. What it throws ends the connection.
   void on_actuator(const std::string& name, std::function<void(const ActuatorValue&)> handle,
                    Tick from = msg::kFromNow);
@@ -152,15 +167,18 @@ class Connection {
 
  private:
   enum class Route : std::uint8_t { kDirect, kInTurn };  // with this connection's steps
-  Receipt offer(std::uint32_t sensor, Sample sample, Route route);
+  Receipt submit(std::uint32_t sensor, Sample sample, Route route);
+  const std::shared_ptr<Session>& session_of(std::uint32_t sensor) const;
   Steps& steps(Client& client);
 
   RunFolder folder_;
   std::shared_ptr<Session> session_;
   std::map<Lane, std::shared_ptr<Session>> lanes_;  // for input that others must not queue behind
   std::shared_ptr<RefusalWatch> refusals_;
-  Steps* steps_ = nullptr;  // belongs to the session, and ends with its client
+  Steps* steps_ = nullptr;             // belongs to the session, and ends with its client
+  std::vector<NewestSample*> newest_;  // by sensor; likewise
   std::shared_ptr<LastStep> last_step_;
+  std::shared_ptr<std::atomic<Tick>> stepped_ = std::make_shared<std::atomic<Tick>>();
   std::unique_ptr<std::mutex> stepping_ = std::make_unique<std::mutex>();
   std::function<void(const std::string&)> warn_;
   std::shared_ptr<std::atomic<bool>> closing_ = std::make_shared<std::atomic<bool>>();

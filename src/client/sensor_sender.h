@@ -25,6 +25,11 @@ class SensorSender {
   void offer_at_once(msg::Offer fresh, Done done, const Outbox& out);
   // From now on, offers that have no answer when a new clock begins get nothing, and are not made again.
   void keep_to_one_clock() { one_clock_ = true; }
+  // The same for the clock that the run has now, once a poll has ended the offers of the last.
+  void keep_to_present_clock(Nanos now) {
+    keep_to_one_clock();
+    follow_members(now);
+  }
   std::size_t unanswered() const { return pending_.size(); }
 
   void receive(NodeId from, const msg::Answers& answers);
