@@ -102,7 +102,7 @@ void Rover::go_back_to(std::span<const Waypoint> path) {
 
 void Rover::take(const ActuatorValue& wheels) {
   const std::scoped_lock lock(mutex_);
-  wheels_ = {wheels.values[0], wheels.values[1]};
+  coming_.emplace_back(wheels.tick, WheelRates{wheels.values[0], wheels.values[1]});
   if (wheels.tick < figures_.from) return;
   ++figures_.actuator_ticks;
   if (wheels.lateness) figures_.actuator_lateness.add(*wheels.lateness);
@@ -138,6 +138,8 @@ void Rover::move(Tick tick) {
   if (tick % kWaypointTicks == 0 && tick > path_end_) {
     unwritten_path_.push_back({tick, state.position, state.heading, state.collisions});
   }
+  for (; !coming_.empty() && coming_.front().first < tick; coming_.pop_front())
+    wheels_ = coming_.front().second;
   body_.step(wheels_);
   next_tick_ = tick + 1;
   std::vector<RoverMark>& marks = figures_.marks;

@@ -41,7 +41,7 @@ class Rover {
   void send_bumper(Connection& connection, Tick tick);
   // For a tick whose sample the run already has from an earlier rover that drove the same way.
   void count_as_accepted(Tick tick);
-  // Moves for one tick at the newest wheel rates.
+  // Moves for one tick at the newest wheel rates that have come and are due. It waits for none.
   void move(Tick tick);
 
   // Counts the answers that have come. Returns how many samples are still without one.
@@ -83,6 +83,7 @@ class Rover {
   Tick saved_ = 0;
   std::future<void> writing_;
   WheelRates wheels_;
+  std::deque<std::pair<Tick, WheelRates>> coming_;  // modules compute ahead of the clock
   // For all but `writing_`. The connection's thread takes it, so it is not held while calling the connection.
   std::mutex mutex_;
 };

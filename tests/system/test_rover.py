@@ -5,6 +5,7 @@ import os
 import signal
 
 from harness import wait_until
+from models import cells, module
 
 MODEL = """
 seed = 3
@@ -166,3 +167,22 @@ def test_a_model_without_wheels_is_refused_before_anything_starts(myelin):
     model = myelin.write(MODEL.replace('"wheels"', '"arms"'))
     assert "wheels" in myelin("run", model, "--out", "run", "--ticks", 100, "--rover", status=2).stderr
     assert not (myelin.folder / "run").exists()
+
+
+def test_the_wheels_follow_no_value_before_it_is_due(myelin):
+    # The legs take no input, so they compute the whole lead ahead of the clock.
+    model = module("eye", cells("cells", 8, "IF_curr_exp"))
+    model += module("legs", cells("cells", 2, "SpikeSourceArray", spike_ticks=[[999], [999]]))
+    model += MODEL[MODEL.index("[[sensor]]") :].replace("tau = 30.0", "tau = 1000.0")
+    command = myelin.start(
+        "run", myelin.write(model), "--out", "run", "--ticks", 10**7, "--rover", "--lead", 200
+    )
+
+    def path_once_moved():
+        file = myelin.folder / "run" / "rover_path.csv"
+        rows = [line.split(",") for line in file.read_text().split("\n")[1:-1]] if file.exists() else []
+        return [int(row[0]) for row in rows if row[1:] != rows[0][1:]]
+
+    assert wait_until(path_once_moved, "the rover has moved")[0] > 1000
+    myelin("stop", "run")
+    command.process.wait()
