@@ -213,11 +213,21 @@ def run(model: Model | FilePath, out: FilePath, ticks: int, **options: Unpack[Ru
 
 
 def replay(
-    source: FilePath, out: FilePath, ticks: int | None = None, **options: Unpack[LaunchOptions]
+    source: FilePath,
+    out: FilePath,
+    ticks: int | None = None,
+    *,
+    probe: str | Sequence[str | tuple[Group, str]] = (),
+    **options: Unpack[LaunchOptions],
 ) -> Path:
-    """Runs the same model on the logged inputs, unpaced."""
+    """Runs the same model on the logged inputs, unpaced.
+
+    Each `probe` is "GROUP:VARIABLE", or a pair of those in a list. They come after the model's own.
+    """
     folder = Path(out).absolute()
     flags = _flags({"out": folder, "ticks": ticks, **options})
+    for each in [probe] if isinstance(probe, str) else probe:
+        flags.append(f"--probe={each if isinstance(each, str) else ':'.join(map(str, each))}")
     return _to_its_end(Job(folder, ["replay", str(Path(source).absolute()), *flags]))
 
 

@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "base/errors.h"
+#include "cli/added_probes.h"
 #include "cli/check_json.h"
 #include "cli/check_report.h"
 #include "cli/cluster_share.h"
@@ -42,7 +43,7 @@ struct Arguments {
 
 CLI::App& add_command(CLI::App& app, const char* name, const char* subject, const char* help,
                       const std::function<void(CLI::App&, LaunchOptions&)>& add_options,
-                      void (*perform)(Arguments&)) {
+                      const std::function<void(Arguments&)>& perform) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = *app.add_subcommand(name, help);
   command.add_option(subject, arguments->subject)->type_name("")->required();
@@ -81,8 +82,9 @@ void run(Arguments& arguments) {
   exit_unless(launch(parse_model(text, arguments.subject), text, arguments.options));
 }
 
-void replay(Arguments& arguments) {
+void replay(Arguments& arguments, const std::vector<std::string>& probes) {
   LaunchOptions& options = arguments.options;
+  if (options.out.empty() && probes.empty()) throw CLI::RequiredError("--out");
   const RunFolder source = RunFolder::open(arguments.subject);
   const Setup& setup = *source.setup();
   check_numerics(source);
@@ -93,6 +95,13 @@ void replay(Arguments& arguments) {
   }
   if (options.first_tick != 0 && options.first_tick != setup.options.first_tick) {
     throw InputError(fmt::format("a replay keeps the run's first tick, {}", setup.options.first_tick));
+  }
+  Model model = setup.model;
+  std::string model_text = model_text_of(source);
+  add_probes(probes, model, model_text);
+  if (options.out.empty()) {
+    options.out = folder_for_probes(source.path());
+    std::cerr << "replaying into " << options.out.string() << '\n';
   }
   check_folder(options.out);
   start_nodes_for(source, options.machines);
@@ -108,9 +117,8 @@ void replay(Arguments& arguments) {
   if (options.ticks == 0) throw InputError(arguments.subject.string() + " has no saved ticks to replay");
   check_inputs_reach(setup, progress, options.first_tick + *options.ticks);
 
-  Model model = setup.model;
   for (ModuleSpec& module : model.modules) module.nodes.clear();  // these nodes may be others
-  exit_unless(launch(std::move(model), model_text_of(source), options, {.replayed = &source}));
+  exit_unless(launch(std::move(model), model_text, options, {.replayed = &source}));
 }
 
 bool supervise_resumed(RunFolder& folder, const CallOffWatch& stops, const GoneNodes& gone, Tick end,
@@ -240,14 +248,17 @@ void add_run_command(CLI::App& app) {
 }
 
 void add_replay_command(CLI::App& app) {
-  const auto add_options = [](CLI::App& command, LaunchOptions& options) {
+  const auto probes = std::make_shared<std::vector<std::string>>();
+  const auto add_options = [&](CLI::App& command, LaunchOptions& options) {
     add_launch_options(command, options);
     options.machines.copies = 0;
     command.get_option("--copies")->description("Computing copies of each module (default: as in the run)");
+    command.add_option("--probe", *probes, "Also record that variable; --out is then RUN-probed by default")
+        ->type_name("GROUP:VARIABLE[@MS]")
+        ->allow_extra_args(false);
   };
-  add_command(app, "replay", "RUN", "Run the same model on the logged inputs, unpaced", add_options, replay)
-      .get_option("--out")
-      ->required();
+  add_command(app, "replay", "RUN", "Run the same model on the logged inputs, unpaced", add_options,
+              [probes](Arguments& arguments) { replay(arguments, *probes); });
 }
 
 void add_resume_command(CLI::App& app) {

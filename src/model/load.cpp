@@ -115,36 +115,42 @@ std::vector<Actuator> read_actuators(const Field& root, GroupReader& groups) {
   return actuators;
 }
 
-std::vector<Probe> read_probes(const Field& root, GroupReader& groups,
-                               const std::vector<ModuleSpec>& modules) {
-  std::vector<Probe> probes;
-  std::map<ModuleId, std::size_t> values;
-  for (const Field& table : root.tables("probe")) {
-    table.allow_only({"of", "variable", "every"}, "probe key");
-    Probe probe{groups.read(table.at("of")), table.at("variable").text()};
-    for (const NeuronRange& range : probe.of.ranges) {
-      const Population& population = population_of(modules[probe.of.module], range.first);
-      if (can_probe(population, probe.variable)) continue;
-      const CellSpec spec = spec_of(population);
-      table.at("variable")
-          .fail(fmt::format(
-              "in population \"{}\": {}", population.name,
-              unknown_name(fmt::format("{} variable", spec.name), probe.variable, spec.probed_variables())));
-    }
-    const std::uint32_t steps = modules[probe.of.module].steps;
-    if (const auto every = table.find("every")) probe.every = read_steps(*every, steps, 1);
-    if (probe.every == steps) probe.every = 0;
-    if ((values[probe.of.module] += std::size_t{probe.of.size()} * probe.rows(steps)) >
-        limits::kProbedValues) {
-      table.at("of").fail(past_limit(limits::kProbedValues, "probed values in a module") +
-                          (steps > 1 ? ", where each sample within a tick counts" : ""));
-    }
-    probes.push_back(std::move(probe));
+std::size_t probed_values(const Model& model, const Probe& probe) {
+  return std::size_t{probe.of.size()} * probe.rows(model.steps_of(probe.of));
+}
+
+// `values` counts what each module's probes take in a tick.
+void read_probe(const Field& table, GroupReader& groups, std::map<ModuleId, std::size_t>& values,
+                Model& model) {
+  table.allow_only({"of", "variable", "every"}, "probe key");
+  Probe probe{groups.read(table.at("of")), table.at("variable").text()};
+  for (const NeuronRange& range : probe.of.ranges) {
+    const Population& population = population_of(model.modules[probe.of.module], range.first);
+    if (can_probe(population, probe.variable)) continue;
+    const CellSpec spec = spec_of(population);
+    table.at("variable")
+        .fail(fmt::format(
+            "in population \"{}\": {}", population.name,
+            unknown_name(fmt::format("{} variable", spec.name), probe.variable, spec.probed_variables())));
   }
-  return probes;
+  const std::uint32_t steps = model.steps_of(probe.of);
+  if (const auto every = table.find("every")) probe.every = read_steps(*every, steps, 1);
+  if (probe.every == steps) probe.every = 0;
+  if ((values[probe.of.module] += probed_values(model, probe)) > limits::kProbedValues) {
+    table.at("of").fail(past_limit(limits::kProbedValues, "probed values in a module") +
+                        (steps > 1 ? ", where each sample within a tick counts" : ""));
+  }
+  model.probes.push_back(std::move(probe));
 }
 
 }  // namespace
+
+void add_probe(const Field& table, Model& model) {
+  std::map<ModuleId, std::size_t> probed;
+  for (const Probe& probe : model.probes) probed[probe.of.module] += probed_values(model, probe);
+  GroupReader groups(model.modules);
+  read_probe(table, groups, probed, model);
+}
 
 Model load_model(const std::filesystem::path& file) { return parse_model(read_toml_text(file), file); }
 
@@ -162,7 +168,8 @@ Model parse_model(std::string_view text, const std::filesystem::path& file) {
       named_tables(root, "sensor", {"name", "to", "kind", "channels", "gain", "deadline", "delay"}),
       root.tables("module"), modulated_groups(root), groups);
   model.actuators = read_actuators(root, groups);
-  model.probes = read_probes(root, groups, model.modules);
+  std::map<ModuleId, std::size_t> probed;
+  for (const Field& table : root.tables("probe")) read_probe(table, groups, probed, model);
   // Last, so that a slip elsewhere is reported without waiting for large synapse files.
   model.projections = read_projections(root, model.sensors, groups, file.parent_path());
   return model;
