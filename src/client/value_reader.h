@@ -22,7 +22,6 @@ class ValueReader {
   // The values in a row of a probe or an actuator that it visits.
   std::size_t width(std::uint32_t index) const;
 
- private:
   // The values of a probe or an actuator that one part records.
   struct Share {
     ModuleId part;
@@ -36,6 +35,8 @@ class ValueReader {
   using Sources = std::vector<Source>;
 
   static Sources sources_of(const Model& model, Kind kind, const Selection& selection);
+
+ private:
   static std::vector<ModuleId> parts_holding(const Sources& sources);
   std::span<const float> values_of(const Share& share, Tick tick, std::uint32_t row) const;
   bool has_row(const Source& source, Tick tick, std::uint32_t row) const;

@@ -69,6 +69,7 @@ Json Answers::model() const {
           {"window_ticks", kWindowTicks},
           {"modules", std::move(modules)},
           {"links", describe_links(setup.model)},
+          {"traces", sampler_.traces().describe()},
           {"arena", describe_arena(standard_arena())}};
 }
 
@@ -93,6 +94,10 @@ Json Answers::window(Tick to) {
     trail.push_back({point.position.real(), point.position.imag(), point.heading, point.collisions});
   }
   return window;
+}
+
+Json Answers::trace(std::size_t index, Tick to) {
+  return index < sampler_.traces().size() ? sampler_.trace(index, to) : Json();
 }
 
 std::string Answers::metrics() const { return metrics_text(*watcher_.latest(), sampler_.bytes_read()); }

@@ -11,6 +11,7 @@ constexpr std::size_t kRasterRows = 1280;  // shared by the modules
 constexpr std::size_t kMostRows = 256;
 constexpr std::size_t kDotsPerRow = 4;  // in a block: past 125 Hz a row looks solid anyway
 constexpr std::size_t kMostSamples = 160'000;
+constexpr std::size_t kLinesPerSample = 4;  // that take about as much memory
 
 constexpr std::int64_t kLiveBytesPerSecond = 4'000'000;
 constexpr std::int64_t kLiveBytesAtOnce = 1'000'000;
@@ -48,8 +49,10 @@ void SpikeSampler::keep(ModuleId part, const ItemRange& piece) {
   const std::vector<NeuronId>& rows = modules_[module].shown;
   for (Tick first = piece.from; const Bytes& item : piece.items) {
     bytes_read_ += item.size();
-    decode_spikes(decode_record_block(item).spikes, first, first + kBlockTicks, spike_width(spec), decoded_);
-    Sample sample{.ticks = std::min(kBlockTicks, piece.to - first)};
+    const RecordBlock block = decode_record_block(item);
+    decode_spikes(block.spikes, first, first + kBlockTicks, spike_width(spec), decoded_);
+    Sample sample{.ticks = std::min(kBlockTicks, piece.to - first),
+                  .traced = traces_.pick(part, first, block)};
     std::vector<Dot> dots;
     for (Tick tick = 0; tick < sample.ticks; ++tick) {
       const auto fired = decoded_.at(first + tick);
@@ -117,7 +120,8 @@ Tick SpikeSampler::first_lacking(ModuleId part, Tick from, Tick to) const {
 
 void SpikeSampler::forget_far_from(Tick tick) {
   constexpr std::size_t kLeastBlocks = (kWindowTicks + 2 * kChunkTicks) / kBlockTicks;
-  while (blocks_.size() > std::max(kMostSamples / parts_, kLeastBlocks)) {
+  const std::size_t samples = parts_ + traces_.lines() / kLinesPerSample;
+  while (blocks_.size() > std::max(kMostSamples / samples, kLeastBlocks)) {
     const auto last = std::prev(blocks_.end());
     blocks_.erase(tick - blocks_.begin()->first > last->first - tick ? blocks_.begin() : last);
   }
@@ -151,6 +155,20 @@ Json SpikeSampler::describe(ModuleId module, Tick from, Tick to) const {
   return {{"rates", std::move(rates)}, {"dots", dots}};
 }
 
+Tick SpikeSampler::window_start(Tick to) const {
+  return std::max(round_up(to, kBlockTicks) - kWindowTicks, setup_->options.first_tick);
+}
+
+Json SpikeSampler::trace(std::size_t index, Tick to) {
+  const std::lock_guard lock(mutex_);
+  to = std::clamp(to, setup_->options.first_tick, kMaxTick);
+  return traces_.window(index, window_start(to), to, [&](ModuleId part, Tick first) {
+    const auto block = blocks_.find(first);
+    return block == blocks_.end() ? Traces::Picked()
+                                  : Traces::Picked{block->second[part].traced, block->second[part].ticks};
+  });
+}
+
 Json SpikeSampler::window(Session& session, Tick to) {
   const std::lock_guard lock(mutex_);
   const auto [saved, ended] = session.look([](Client& client, Nanos) {
@@ -158,7 +176,7 @@ Json SpikeSampler::window(Session& session, Tick to) {
   });
   const Tick first_tick = setup_->options.first_tick;
   to = std::clamp(to, first_tick, saved);
-  const Tick from = std::max(round_up(to, kBlockTicks) - kWindowTicks, first_tick);
+  const Tick from = window_start(to);
   forget_far_from(to);
   if (ended) {
     // Nodes and disks answer up to the end of a chunk, so all of that is kept.

@@ -18,6 +18,7 @@ namespace myelin {
 namespace {
 
 constexpr int kNiceness = 10;
+constexpr std::string_view kTracePath = "/api/trace/";
 
 // Another site's page can reach this server under a name of its own that it points here, but not under an
 // address, "localhost" or the name that the user chose.
@@ -45,10 +46,20 @@ HttpResponse refusal(unsigned status, const std::string& cause) {
 
 HttpResponse json(const nlohmann::ordered_json& value) { return reply(json_text(value), "application/json"); }
 
+std::optional<Tick> window_end(const std::string& query) {
+  return query.starts_with("to=") ? parse_number<Tick>(query.substr(3)) : std::nullopt;
+}
+
+HttpResponse trace_window(Answers& answers, const HttpRequest& request) {
+  const std::optional<Tick> to = window_end(request.query);
+  if (!to) return refusal(400, "a trace needs the parameter `to`, which must be a tick");
+  const auto index = parse_number<std::size_t>(request.path.substr(kTracePath.size()));
+  const nlohmann::ordered_json trace = answers.trace(index.value_or(SIZE_MAX), *to);
+  return trace.is_null() ? refusal(404, "there is no such trace") : json(trace);
+}
+
 HttpResponse window(Answers& answers, const std::string& query) {
-  const std::optional<Tick> to = query.empty()              ? kMaxTick
-                                 : query.starts_with("to=") ? parse_number<Tick>(query.substr(3))
-                                                            : std::nullopt;
+  const std::optional<Tick> to = query.empty() ? kMaxTick : window_end(query);
   return to ? json(answers.window(*to)) : refusal(400, "the only parameter is `to`, which must be a tick");
 }
 
@@ -68,6 +79,7 @@ HttpResponse route(Answers& answers, const std::string& host, const HttpRequest&
     if (request.path == "/api/model") return json(answers.model());
     if (request.path == "/api/state") return json(answers.state());
     if (request.path == "/api/window") return window(answers, request.query);
+    if (request.path.starts_with(kTracePath)) return trace_window(answers, request);
     if (request.path == "/metrics") return reply(answers.metrics(), "text/plain; version=0.0.4");
   } catch (const std::exception& failure) {
     return refusal(503, failure.what());

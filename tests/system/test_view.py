@@ -246,3 +246,56 @@ def test_page_moves_through_a_finished_run(myelin, page):
     page.find("#latest").click()
     page.wait_for("#position", "to 8,192")
     assert page.errors() == []
+
+
+def traced_model():
+    model = "step = 0.5\n" + module("big", cells("a", 700, "IF_curr_exp"), cells("b", 700, "IF_curr_exp"))
+    model += table("stimulus", {"to": "big", "poisson": {"rate": 2000.0, "weight": 0.1}})
+    for name, channels in [("arm", 20), ("wheels", 2)]:
+        model += table("actuator", {"name": name, "from": "big.a[0:40]", "channels": channels, "tau": 30.0})
+    for group, every in [("big", 1), ("big.b[690:700]", 0.5), ("big.a[3:5]", 2.5)]:
+        model += table("probe", {"of": group, "variable": "v", "every": every})
+    return model
+
+
+def test_traces_are_those_of_the_record(myelin):
+    myelin.run(myelin.write(traced_model()), "run", 101, "--split", 3)
+    # Of a tick's samples, the last stands.
+    record = collections.defaultdict(dict)
+    for row in myelin.rows("run", "actuators"):
+        for channel, value in enumerate(row["values"].split()):
+            record[row["actuator"], f"channel {channel}"][int(row["tick"])] = float(value)
+    for row in myelin.rows("run", "probes"):
+        record["v", f"{row['population']}[{row['neuron']}]"][int(row["tick"])] = float(row["value"])
+    view = View(myelin, "run")
+    view.whole_window(101)
+    traces = view.api("model")["traces"]
+    assert [len(trace["lines"]) for trace in traces] == [8, 2, 8, 8, 2]
+    for index, trace in enumerate(traces):
+        window = view.api(f"trace/{index}?to=101")
+        assert window["ticks"] == [tick for tick in range(101) if trace["every"] <= 1 or tick % 5 in (2, 4)]
+        for name, values in zip(trace["lines"], window["lines"], strict=True):
+            line = record[trace["name"] if trace["kind"] == "actuator" else "v", name]
+            assert values == pytest.approx([line[tick] for tick in window["ticks"]])
+    assert view.request("/api/trace/5?to=100")[0] == 404
+    assert view.request("/api/trace/0")[0] == 400
+
+
+def test_page_draws_the_chosen_probe_and_actuator_of_a_live_run(myelin, page):
+    command = myelin.start(
+        "run", myelin.write(traced_model()), "--out", "run", "--ticks", ENDLESS, "--threads", 1
+    )
+    myelin.wait_for_saved("run", 2100)
+    page.open(View(myelin, "run").url)
+    page.wait_for("#probe-lines", "8 of 1,400 neurons")
+    page.wait_for("#actuator-lines", "8 of 20 channels")
+    assert page.texts("#actuator-choice option") == ["arm", "wheels"]
+    assert page.texts("#probe-choice option") == [f"{index}: v in big" for index in range(3)]
+    myelin("stop", "run")
+    command.process.wait()
+    for kind, chosen in [("probe", "2 of 2 neurons"), ("actuator", "2 of 2 channels")]:
+        page.find(f"#{kind}-choice option:last-child").click()
+        page.wait_for(f"#{kind}-lines", chosen)
+        # The axes and the legend alone have under half as many.
+        wait_until(lambda kind=kind: page.bright_pixels(f"#{kind}-plot") > 3000, "the lines are drawn")
+    assert not page.errors()

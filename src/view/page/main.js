@@ -6,6 +6,7 @@ import { drawLearning } from "./learning.js";
 import { drawRaster } from "./raster.js";
 import { drawRover } from "./rover.js";
 import { drawTimeline } from "./timeline.js";
+import { TracePanel } from "./traces.js";
 
 const STATE_MS = 500;
 const WINDOW_MS = 100;
@@ -20,6 +21,7 @@ async function get(path) {
 
 const model = await get("model");
 const graph = new Graph(model);
+const panels = ["actuator", "probe"].map((kind) => new TracePanel(model, kind)).filter(({ empty }) => !empty);
 const troubles = new Map();
 let state = null;
 let view = null;
@@ -49,6 +51,7 @@ function drawView() {
   if (!view) return;
   drawRover(model.arena, view.trail);
   drawRaster(model, view);
+  for (const panel of panels) panel.draw(view);
   show("position", `ticks ${whole(view.from)} to ${whole(view.to)}`);
   drawTime();
 }
@@ -69,8 +72,12 @@ async function updateWindow() {
     moveTo(next < saved() ? next : null, true);
   }
   const complete = view?.ended && !view.modules.some(({ rates }) => rates.includes(null));
-  if (complete && view.to === Math.min(position ?? Infinity, saved())) return;
-  view = await get(position === null ? "window" : `window?to=${position}`);
+  const asChosen = panels.every(({ samples, chosen }) => samples?.trace === chosen);
+  if (complete && asChosen && view.to === Math.min(position ?? Infinity, saved())) return;
+  const next = await get(position === null ? "window" : `window?to=${position}`);
+  const traces = await Promise.all(panels.map(({ chosen }) => get(`trace/${chosen}?to=${next.to}`)));
+  panels.forEach((panel, index) => (panel.samples = traces[index]));
+  view = next;
   drawView();
 }
 

@@ -1,13 +1,15 @@
 // A lane for each module: its name, the spikes of some of its neurons over its rate, and its mean rate.
 import { blank, byId, colour, meanRate, moduleColour, shortened, show, whole } from "./draw.js";
 
-const NAMES = 88;
-const RATES = 104;
-const AXIS = 18;
+export const NAMES = 88;
+export const RATES = 104;
+export const AXIS = 18;
 const LEAST_LANE = 10;
 const MOST_HEIGHT = 12000; // browsers refuse much larger canvases
 
-function drawAxis({ pen, height }, model, view, xOf) {
+export const timeScale = (model, width) => (offset) => NAMES + (offset / model.window_ticks) * (width - NAMES - RATES);
+
+export function drawAxis({ pen, height }, model, view, xOf) {
   pen.textAlign = "center";
   for (let tick = Math.ceil(view.from / 500) * 500; tick <= view.from + model.window_ticks; tick += 500) {
     pen.fillStyle = colour("line");
@@ -50,7 +52,7 @@ export function drawRaster(model, view) {
   const canvas = blank(byId("raster"));
   const { pen, width, height } = canvas;
   const lane = (height - AXIS) / count;
-  const xOf = (offset) => NAMES + (offset / model.window_ticks) * (width - NAMES - RATES);
+  const xOf = timeScale(model, width);
   const means = view.modules.map(meanRate);
   const greatest = Math.max(...means, 1e-9);
   drawAxis(canvas, model, view, xOf);
