@@ -36,11 +36,10 @@ constexpr double kBadHopMs = 0.25;
 // A rare peak that the nodes could not ride anyway counts as this load. It then keeps them all in use, but
 // does not decide how the rest of the time goes.
 constexpr double kRarePeakLoad = 0.6;
-constexpr double kMemberWaitMs = 2;          // for a sample, on a machine whose threads are all busy
-constexpr double kAsQuick = 1.05;            // a run that is behind sends more messages than are counted
-constexpr double kAsLate = 1.25;             // but one that is so only in its peaks needs its nodes for them
-constexpr double kWorthMoreMessages = 0.01;  // a gain in the pace
-constexpr double kWorthWaiting = 7;          // messages a tick at a node, or 0.3 ms of queueing
+constexpr double kMemberWaitMs = 2;  // for a sample, on a machine whose threads are all busy
+constexpr double kAsQuick = 1.05;    // a run that is behind sends more messages than are counted
+constexpr double kAsLate = 1.25;     // but one that is so only in its peaks needs its nodes for them
+constexpr double kWorthWaiting = 7;  // messages a tick at a node, or 0.3 ms of queueing
 constexpr std::size_t kFewestPairsForSpare = 5;
 constexpr std::size_t kMostFullerDrafts = 5;
 constexpr std::size_t kQuicklyPlaced = 16;  // modules
@@ -66,17 +65,20 @@ double least_memory(const NodeSpec& one, const NodeSpec& other) {
   return one.memory > 0 && other.memory > 0 ? std::min(one.memory, other.memory) : one.memory + other.memory;
 }
 
-// With the timetable that suits those homes: the more departures, the shorter the wait for one, and the
-// longer that behind other messages.
+// With the timetable that suits those homes. More departures shorten the wait for one, but queue behind each
+// other and take cores. So they must gain a larger share of the pace than they add to those.
 Problem with_best_timetable(Problem problem, const std::vector<Pair>& homes) {
-  std::array<double, kTimetableTicks> paces{};
-  for (problem.options.departures = 0; double& pace : paces) {
-    ++problem.options.departures;
-    pace = pace_of(problem, homes);
-  }
-  const double enough = std::ranges::min(paces) + kWorthMoreMessages;
-  problem.options.departures = 1;
-  while (paces[problem.options.departures - 1] > enough) ++problem.options.departures;
+  const std::vector<NodeId> holders = nodes_in(homes);
+  const auto price = [&](std::uint32_t departures) {
+    problem.options.departures = departures;
+    const Arrangement arrangement(problem, homes, holders);
+    double cores = 0;
+    for (const NodeId node : holders)
+      cores += kNodeCores + arrangement.work(node) + 2 * kMessageCores * arrangement.sent_per_tick(node);
+    return pace_of(problem, homes) * cores;
+  };
+  const std::array prices = {price(1), price(2), price(3)};
+  problem.options.departures = 1 + (std::ranges::min_element(prices) - prices.begin());
   return problem;
 }
 

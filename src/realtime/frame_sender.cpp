@@ -7,6 +7,8 @@ namespace {
 
 // In bytes or spikes.
 constexpr std::size_t kFullMessage = 256 << 10;
+// Modules that are behind are at different ticks, and each would send by itself when threads are scarcest.
+constexpr Nanos kBusyGap = 3 * kTickLength / 2;
 
 // A node that is behind a source's memory catches up from its twin, so it has no use for later frames.
 Tick first_to_send(Peer peer, const Track& source, Tick next) {
@@ -37,11 +39,15 @@ FrameSender::Readiness FrameSender::readiness(const Sharing& sharing,
                                               const Audience::Subscriber& subscriber) const {
   const Feeds& feeds = context_.run->feeds;
   const bool in_round = sharing.round_end != 0;
+  // A crowded plan also waits for modules that lack inputs, which only a timetable allows for.
+  const auto may_wait = [&](Cadence cadence) {
+    return cadence.timetabled || (cadence.batch > 1 && !context_.run->plan.crowded);
+  };
   Tick departure = kMaxTick;
   for (const auto& subscription : subscriber.subscriptions) {
     const Feed& feed = feeds[subscription->feed];
     if ((in_round && feed.kind == Feed::Kind::kLink) || !is_due(subscriber.peer, *subscription)) continue;
-    if (!feed.cadence.timetabled) return Readiness::kReady;
+    if (!may_wait(feed.cadence)) return Readiness::kReady;
     departure = std::min(departure, feed.cadence.due_at(subscription->next));
   }
   if (departure == kMaxTick) return Readiness::kNotDue;
@@ -49,7 +55,7 @@ FrameSender::Readiness FrameSender::readiness(const Sharing& sharing,
   const auto is_awaited = [&](const auto& subscription) {
     const Feed& feed = feeds[subscription->feed];
     const Tick next = subscription->next;
-    if (!feed.cadence.timetabled || feed.cadence.due_at(next) != departure) return false;
+    if (!may_wait(feed.cadence) || feed.cadence.due_at(next) != departure) return false;
     const Track& source = subscription->source;
     return source.from() <= next && next <= source.to() && source.to() < departure &&
            departure <= sharing.bound_for[feed.source];
@@ -104,7 +110,7 @@ void FrameSender::review(const std::shared_ptr<const Audience>& audience, Module
   }
 }
 
-void FrameSender::send_due() {
+void FrameSender::send_due(bool busy) {
   const Nanos now = context_.host->now();
   context_.figures.holding.add(now - noticed_at_);
   if (const auto audience = std::exchange(after_round_, nullptr)) {
@@ -112,13 +118,14 @@ void FrameSender::send_due() {
       send(subscriber, cannot_wait_for_next_round);
   }
   bool holds = false;
-  for (const auto& subscriber : due_) {
+  std::erase_if(due_, [&](const auto& subscriber) {
+    if (busy && !is_client(subscriber->peer) && now < subscriber->sent_at + kBusyGap) return false;
     send_or_hold(*sharing_, *subscriber, now);
     holds |= subscriber->held_since != kNever;
-  }
+    return true;
+  });
   if (holds && sharing_->next_poll > now + 2 * Sharing::kPatience) context_.host->post([] {});
-  due_.clear();
-  due_since_ = kNever;
+  due_since_ = due_.empty() ? kNever : now;
 }
 
 // Takes the next ticks of a subscription, unless there are none.
@@ -158,6 +165,7 @@ void FrameSender::send(const Audience::Subscriber& subscriber, bool (*wanted)(Ti
     if (size >= kFullMessage) break;
   }
   if (message.frames.empty()) return;
+  subscriber.sent_at = context_.host->now();
   context_.figures.null_frames += null_frames;
   if (!is_client(subscriber.peer)) context_.round_trips.stamp(subscriber.peer, message, context_.host->now());
   context_.send(subscriber.peer, std::move(message));

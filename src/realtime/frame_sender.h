@@ -35,6 +35,7 @@ struct Audience {
     Peer peer;
     std::vector<std::shared_ptr<Subscription>> subscriptions;
     mutable std::atomic<Nanos> held_since = kNever;
+    mutable std::atomic<Nanos> sent_at = INT64_MIN;
   };
 
   std::shared_ptr<Sharing> sharing;
@@ -43,8 +44,7 @@ struct Audience {
 };
 
 // One thread's sending. Messages cost far more than bytes, so a peer gets one only when a feed is due, and
-// all its other feeds ride along. Links with a timetable wait a little for those that are bound for the same
-// departure.
+// all its other feeds ride along. Links wait a little for those that will be due at the same tick.
 class FrameSender {
  public:
   explicit FrameSender(TickContext& context) : context_(context) {}
@@ -53,7 +53,9 @@ class FrameSender {
   void review(const std::shared_ptr<const Audience>& audience, ModuleId module, Nanos began);
   // Since the first task that made a message due.
   Nanos due_since() const { return due_since_; }
-  void send_due();
+  // A thread that is `busy` with small modules leaves out the nodes that have just had a message. Those stay
+  // due.
+  void send_due(bool busy = false);
 
   // Both send one message, if it is due. What is still due afterwards is left to the receiving thread.
   void send_now(const Audience::Subscriber& subscriber);

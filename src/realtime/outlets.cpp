@@ -53,10 +53,8 @@ void Outlets::expect(std::span<const std::shared_ptr<Pipeline>> pipelines, Tick 
   for (const auto& pipeline : pipelines) {
     std::atomic<Tick>& bound_for = sharing_->bound_for[pipeline->module()];
     Tick tick = goal_of(*pipeline);
-    // Where messages are cheap, only a large module that has its inputs is worth the wait. Small ones share
-    // theirs by being computed in a row.
-    if (!context_.run->plan.crowded)
-      tick = pipeline->tick_cost() < kShortTask ? 0 : std::min(tick, pipeline->input_until());
+    // Where messages are cheap, only a module that has its inputs is worth the wait.
+    if (!context_.run->plan.crowded) tick = std::min(tick, pipeline->input_until());
     if (bound_for != tick) bound_for = tick;
   }
   if (std::exchange(gate_, gate) >= gate || sharing_->round_end != 0) return;

@@ -10,13 +10,16 @@ Choice survey(const Agenda& agenda, unsigned thread, Nanos now) {
 
 bool Worker::take() {
   TickHost& host = *context_->host;
-  for (;;) {
+  for (bool sent = false;;) {
     context_->refresh(agenda_, version_);
     const Choice choice = survey(agenda_, thread_, host.now());
     // Small modules in a row count as one task, and share their messages.
-    if (sender_.due_since() != kNever && choice.now + choice.best.cost - sender_.due_since() >= kShortTask) {
+    const bool busy = choice.best.kind != Task::Kind::kSlice && choice.best.cost < kShortTask;
+    if (sender_.due_since() != kNever && !(sent && busy) &&
+        choice.now + choice.best.cost - sender_.due_since() >= kShortTask) {
       if (choice.work >= kShortTask) host.wake(choice.threads_wanted());
-      sender_.send_due();
+      sender_.send_due(busy);
+      sent = true;
       host.flush();
       continue;
     }

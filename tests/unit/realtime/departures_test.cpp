@@ -85,6 +85,18 @@ TEST_F(Departures, NoneWaitsForAModuleThatGivesWay) {
   EXPECT_EQ(compute(0, 33), 1);
 }
 
+TEST_F(Departures, ABusyThreadKeepsFramesForANodeThatHasJustHadSomeUntilItIsFree) {
+  sharing().bound_for[1] = 0;
+  EXPECT_EQ(compute(0, 33), 1);
+  ticks.projected[1].pad_to(33);
+  worker.review(outlets.audience(), 1, 0);
+  worker.send_due(true);
+  EXPECT_EQ(poll_after(0), 0);
+  ASSERT_NE(worker.due_since(), kNever);
+  worker.send_due();
+  EXPECT_EQ(poll_after(0), 1);
+}
+
 TEST_F(Departures, ARoundIsSentByItsLastModuleOrWhenItIsOverdue) {
   sharing().bound_for[1] = 0;
   sharing().round_end = 33;
