@@ -5,6 +5,7 @@ namespace {
 
 ModuleSpec with_delta_cells(const ModuleSpec& module) {
   ModuleSpec changed;
+  changed.steps = module.steps;  // which the bands depend on
   for (const Population& population : module.populations) {
     const Cell at_once = population.own ? Cell::kOwnAtOnce : Cell::kIfCurrDelta;
     changed.populations.push_back({.neurons = population.neurons,
