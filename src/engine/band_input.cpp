@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/knob.h"
+
 namespace myelin::engine {
 
 void BandInput::add(const Bundle& bundle, std::span<const InputChannels::Origin> origins) {
@@ -36,17 +38,10 @@ WaitingSynapses& BandInput::waiting_for(const Inflow& inflow) {
   const Bundle& bundle = *inflow.bundle;
   Channel& channel = channel_for(inflow);
   for (WaitingSynapses* waiting : channel.waiting) {
-    if (waiting->bundle->weights == bundle.weights && waiting->streams.size() <= UINT16_MAX) return *waiting;
+    if (waiting->bundle->weights == bundle.weights) return *waiting;
   }
   const int shift = bundle.weights.exponent - channel.first->bundle->weights.exponent;
   return *channel.waiting.emplace_back(&waiting_.emplace_back(&bundle, strip_of(bundle), shift));
-}
-
-// A table for each of many sparse bundles would never be in cache.
-const DelayDraw* BandInput::shared(const DelayDraw& delays) const {
-  const auto same =
-      std::ranges::find_if(feeds_, [&](const Feed& feed) { return *feed.strip.delays == delays; });
-  return same != feeds_.end() ? same->strip.delays : &delays;
 }
 
 void BandInput::plan_channels() {
@@ -64,29 +59,22 @@ void BandInput::plan_channels() {
       waiting.words.span(bundle.delays() + steps_);
     } else {
       waiting.subrows.span(bundle.delays() + steps_);
-      waiting.usual_subrow = std::max(waiting.usual_subrow, bundle.usual_subrow);
     }
-    const BandedStrip strip{bundle.sources,
-                            bundle.subrows.words_from(strip_of(bundle) * bundle.rows_per_source),
-                            bundle.rows_per_source,
-                            bundle.waits,
-                            bundle.usual_subrow,
-                            static_cast<std::uint32_t>(waiting.streams.size()),
-                            shared(bundle.delay_draw),
-                            &waiting};
-    waiting.streams.push_back({bundle.key, bundle.strips_before() + strip_of(bundle)});
+    Quad counter = bundle.key.round_key(0);
+    counter[2] ^= bundle.strips_before() + strip_of(bundle);
+    const BandedStrip strip{
+        bundle.sources,         bundle.subrows.words_from(strip_of(bundle) * bundle.rows_per_source),
+        bundle.rows_per_source, bundle.waits,
+        bundle.usual_subrow,    counter,
+        bundle.delay_draw,      &waiting};
     for (const History* history : inflow.histories)
       feeds_.push_back({history, bundle.min_delay + inflow.lag, strip});
   }
+  std::ranges::stable_sort(feeds_, {}, [](const Feed& feed) { return feed.strip.waiting; });
 }
 
-void BandInput::admit(Step first, std::uint32_t steps) {
+void BandInput::admit(Step first, std::uint32_t steps, Step ago) {
   constexpr std::size_t kSpikesWorthPrefetching = 128;
-  struct Arrival {
-    const BandedStrip* strip;
-    std::span<const NeuronId> spikes;
-    Step due;
-  };
   thread_local std::vector<Arrival> arrivals;
   arrivals.clear();
   // The tables are in main memory, so all their entries are fetched together first.
@@ -94,6 +82,7 @@ void BandInput::admit(Step first, std::uint32_t steps) {
   std::size_t all_spikes = 0;
   prefetch(feeds_.data(), feeds_.size());
   for (const auto& [history, age, strip] : feeds_) {
+    if (ago >= strip.rows_per_source * strip.waits) continue;
     const std::size_t entries =
         (strip.waits > 1 ? 8 : round_up(strip.rows_per_source, kLanes)) + 1;  // that are read
     for (Step due = first; due < first + steps; ++due) {
@@ -105,14 +94,21 @@ void BandInput::admit(Step first, std::uint32_t steps) {
         burst.add(strip.entries_of(neuron), entries * strip.table.entry_bytes);
     }
   }
+  static const bool sizes = knob("K_SIZES", 1) != 0;
+  for (const WaitingSynapses& waiting : waiting_) {
+    if (sizes) waiting.subrows.prefetch_sizes(first, steps, burst);
+  }
   burst.fetch();
   for (const WaitingSynapses& waiting : waiting_) {
     if (all_spikes < kSpikesWorthPrefetching) break;
-    waiting.subrows.prefetch_for_pushes(first);
     waiting.words.prefetch_for_pushes(first);
-    prefetch(waiting.streams.data(), waiting.streams.size());
   }
-  for (const auto& [strip, spikes, due] : arrivals) put_in_buckets(*strip, spikes, due);
+  for (auto begin = arrivals.begin(); begin != arrivals.end();) {
+    const auto end = std::find_if(begin, arrivals.end(), [&](const Arrival& arrival) {
+      return arrival.strip->waiting != begin->strip->waiting;
+    });
+    put_in_buckets({std::exchange(begin, end), end}, first);
+  }
 }
 
 std::uint64_t BandInput::deliver(Step step, SumSpace& space, Upcoming& upcoming, CellState& state) {
@@ -125,14 +121,18 @@ std::uint64_t BandInput::deliver(Step step, SumSpace& space, Upcoming& upcoming,
         // Always the same size, and so the same memory.
         const std::uint32_t origin = round_down(slots.first, kLanes);
         sums = &space.open(0, {origin, origin + kWidestBand});
-        sums->touched = slots;
       }
       const std::uint64_t summed = sum_buckets(
           *waiting, step,
           {sums->sums + (slots.first - sums->origin), slots.first, sums->carries, upcoming, slots});
       events += counted ? summed : 0;
+      if (summed > 0) sums->touched = slots;
     }
     if (sums == nullptr) continue;
+    if (is_empty(sums->touched)) {
+      space.drop(*sums);
+      continue;
+    }
     const Bundle& bundle = *first->bundle;
     auto unit = std::bit_cast<float>((bundle.weights.exponent + 127) << 23);
     if (bundle.gain) unit = static_cast<float>(unit * bundle.gain->at(step - first->lag));
@@ -154,13 +154,10 @@ void BandInput::restore(Step step) {
   Step longest = 0;
   for (const Inflow& inflow : inflows_) longest = std::max<Step>(longest, inflow.bundle->delays());
   for (Step past = std::max<Step>(step - longest + 1, 0); past < step; ++past) {
-    for (const auto& [history, age, strip] : feeds_) {
-      if (step - past < strip.rows_per_source * strip.waits)
-        put_in_buckets(strip, spikes_among(history->at(past - age), strip.sources), past);
-    }
+    admit(past, 1, step - past);
     for (WaitingSynapses& waiting : waiting_) {
       waiting.words.drop(past);
-      waiting.subrows.drop(past);
+      waiting.subrows.drop_before(step);
     }
   }
 }

@@ -23,8 +23,9 @@ class alignas(kCacheLine) BandInput {
   // After the last bundle. It leaves the buckets empty.
   void plan_channels();
 
-  // Takes in the spikes whose least delay ends in these steps, which are at most a tick's.
-  void admit(Step first, std::uint32_t steps);
+  // Takes in the spikes whose least delay ends in these steps, which are at most a tick's. If those were
+  // some steps `ago`, it leaves out the bundles whose delays have all ended since.
+  void admit(Step first, std::uint32_t steps, Step ago = 0);
   // Then this for each of them. Returns the events that it summed.
   std::uint64_t deliver(Step step, SumSpace& space, Upcoming& upcoming, CellState& state);
 
@@ -56,7 +57,6 @@ class alignas(kCacheLine) BandInput {
   std::uint32_t strip_of(const Bundle& bundle) const { return band_ - bundle.first_strip; }
   Channel& channel_for(const Inflow& inflow);
   WaitingSynapses& waiting_for(const Inflow& inflow);
-  const DelayDraw* shared(const DelayDraw& delays) const;
 
   const InputChannels& lags_;
   std::uint32_t band_;

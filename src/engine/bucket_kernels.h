@@ -3,29 +3,22 @@
 
 #include "engine/buckets.h"
 #include "engine/synapse_kernels.h"
+#include "engine/waiting_subrows.h"
 
 namespace myelin::engine {
 
 // Synapses under way that have the same targets and the same distribution of weights, whatever their bundles.
 struct WaitingSynapses {
-  // What a strip's words are drawn from.
-  struct Stream {
-    Key key;
-    std::uint32_t strip;  // among all of its bundle's
-  };
-
-  bool has(Step step) const { return words.has(step) || subrows.has(step); }
+  bool has(Step step) const { return words.has(step) || !subrows.empty(); }
 
   // Any of their strips.
   const Bundle* bundle;
   std::uint32_t strip;
   int shift;  // from its unit to that of the sums
-  std::uint32_t usual_subrow = 0;
-  std::vector<Stream> streams;
   // A queued bundle's synapses wait one by one, as their random words.
   Buckets<std::uint32_t> words;
-  // Any other's wait as subrows, still undrawn: 16 bits each of the stream and the size, and 32 of the row.
-  Buckets<std::uint64_t> subrows;
+  // Any other's wait as subrows, still undrawn.
+  WaitingSubrows subrows;
 };
 
 // One strip of a bundle, and where its synapses wait.
@@ -37,13 +30,19 @@ struct BandedStrip {
   std::uint32_t rows_per_source;
   std::uint32_t waits;
   std::uint32_t usual_subrow;
-  std::uint32_t stream;
-  const DelayDraw* delays;
+  Quad counter;  // of the first row's first words, with the bundle's key mixed in
+  DelayDraw delays;
   WaitingSynapses* waiting;
 };
 
-// `due` is the step in which the spikes' least delay ends.
-void put_in_buckets(const BandedStrip& strip, std::span<const NeuronId> spikes, Step due);
+struct Arrival {
+  const BandedStrip* strip;
+  std::span<const NeuronId> spikes;
+  Step due;  // the step in which their least delay ends
+};
+
+// For arrivals of one round, which begins with the step `first`, that all wait in the same place.
+void put_in_buckets(std::span<const Arrival> arrivals, Step first);
 
 // Empties a step's buckets. Returns how many synapses they held.
 std::uint64_t sum_buckets(WaitingSynapses& waiting, Step step, const StripSums& to);

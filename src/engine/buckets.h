@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "engine/buffer.h"
 #include "engine/prefetch.h"
 
 namespace myelin::engine {
@@ -90,10 +91,10 @@ class Buckets {
 
   [[gnu::noinline]] std::uint32_t chunk_after(std::uint32_t end) {
     if (free_ == 0) {
-      MYELIN_CHECK(items_.size() < UINT32_MAX - kChunk);
-      items_.resize(items_.size() + kChunk);
       links_.push_back(0);
-      free_ = items_.size();
+      MYELIN_CHECK(links_.size() * kChunk < UINT32_MAX);
+      free_ = links_.size() * kChunk;
+      items_.grow(free_);
     }
     const std::uint32_t first = free_ - kChunk;
     free_ = std::exchange(links_[first / kChunk], end);
@@ -104,7 +105,7 @@ class Buckets {
 
   // A list, also that of the free chunks, is known by where its last chunk's items end, or by 0 if it is
   // empty.
-  std::vector<T> items_;
+  Buffer<T> items_;
   std::vector<std::uint32_t> links_;  // by chunk: the rest of its list
   std::vector<std::uint32_t> ends_{0};
   std::uint32_t free_ = 0;

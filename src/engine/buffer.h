@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <memory>
 
@@ -24,6 +25,14 @@ class Buffer {
   Buffer& operator=(Buffer&&) noexcept = default;
   explicit Buffer(std::size_t size)
       : memory_(allocate_memory((size + 9 * kLanes) * sizeof(T))), size_(size) {}
+
+  // To at least this size, with its values.
+  void grow(std::size_t size) {
+    if (size <= size_) return;
+    Buffer larger(std::max(size, 2 * size_));
+    std::copy_n(data(), size_, larger.data());
+    *this = std::move(larger);
+  }
 
   std::size_t size() const { return size_; }
   T* data() { return static_cast<T*>(memory_.get()); }

@@ -1,8 +1,10 @@
 #include "engine/bundle.h"
 
 #include <cmath>
+#include <ranges>
 
 #include "base/errors.h"
+#include "base/knob.h"
 #include "engine/narrowing.h"
 #include "engine/numerics.h"
 #include "engine/rules.h"
@@ -18,8 +20,8 @@ constexpr double kLongSubrow = 96;         // from here on, halves of it cost ab
 constexpr double kLeastSubrow = 1.5;       // below this, queuing is faster
 constexpr double kMostQueuedDegree = 256;  // above this, queues would take far more memory than the table
 constexpr double kMostParts = 32;
-// Unless a banded bundle's fullest subrows have this many, its synapses wait faster one by one.
-constexpr double kLeastBandedSubrow = 5;
+// With fewer synapses in a subrow, a banded bundle's table would be too large, and they wait one by one.
+const double kLeastBandedSubrow = knob("K_SUBROW", 0.5);
 constexpr std::uint32_t kFewBands = 32;  // a table for so many is small, however few synapses it counts
 
 bool has_few_targets(const Bundle& bundle) { return bundle.sources.size() / 8 >= bundle.targets.size(); }
@@ -67,7 +69,8 @@ void band(Bundle& bundle, const SlotLayout& layout) {
       std::uint64_t{bundle.sources.size()} * delays > UINT32_MAX)
     return;
   bundle.unbanded_strip_bands = bundle.strip_bands;
-  bundle.waits = fullest < kLeastBandedSubrow ? delays : 1;
+  bundle.key = bundle.key.with_common_rounds();
+  bundle.waits = in_band < kLeastBandedSubrow * delays ? delays : 1;
   bundle.rows_per_source = delays / bundle.waits;
   choose_strips(bundle, layout, bundle.degree, layout.band_width());
   bundle.usual_subrow = usual_size(bundle.is_queued() ? in_band : fullest);
@@ -143,7 +146,7 @@ Bundle outline(const Projection& projection, const Subset& subset, const SlotLay
     std::swap(bundle.rows_per_source, bundle.waits);
     choose_strips(bundle, layout, degree);
   }
-  if (layout.module().steps > 1 && projection.is_redrawn()) band(bundle, layout);
+  if (numerics >= 3 && layout.module().steps > 1 && projection.is_redrawn()) band(bundle, layout);
   return bundle;
 }
 
@@ -164,6 +167,15 @@ void connect_own(const Projection& projection, const SlotLayout& layout, Bundle&
   }
   if (own.size() < bundle.kept_targets().size() && can_be_narrowed(projection, bundle, layout))
     narrow(bundle, own, parallel);
+}
+
+// A table for each of many sparse bundles would never be in cache.
+void share_delay_tables(std::vector<std::vector<Bundle>>& bundles) {
+  std::vector<DelayDraw> distinct;
+  for (Bundle& bundle : std::views::join(bundles)) {
+    const auto same = std::ranges::find(distinct, bundle.delay_draw);
+    bundle.delay_draw = same != distinct.end() ? *same : distinct.emplace_back(bundle.delay_draw);
+  }
 }
 
 }  // namespace
@@ -239,6 +251,7 @@ std::vector<std::vector<Bundle>> build_bundles(const Model& model, std::span<con
     for (const std::size_t index : std::span(small).subspan(part.first, part.size()))
       bundles[index] = build_bundles(model, projections[index], layout, serial, apart, numerics);
   });
+  share_delay_tables(bundles);
   return bundles;
 }
 

@@ -29,6 +29,8 @@ DelayDraw::DelayDraw(const Projection& projection) {
   const auto below = [&](double delay) { return chance_below((delay - normal.mean) / normal.sd); };
   const double too_short = below(normal.min);
   const double kept = below(normal.max) - too_short;
+  const auto tables = std::make_shared<std::pair<std::vector<std::int64_t>, std::vector<std::uint16_t>>>();
+  auto& [last_words, guide] = *tables;
   std::int64_t words = 0;
   for (std::uint32_t delay = projection.min_delay; delay <= projection.max_delay; ++delay) {
     const double share =
@@ -37,10 +39,13 @@ DelayDraw::DelayDraw(const Projection& projection) {
         std::max<std::int64_t>(std::llround(std::clamp(share, 0.0, 1.0) * 0x1p32) - words, 0);
     largest_share_ = std::max(largest_share_, static_cast<double>(more) * 0x1p-32);
     words += more;
-    last_words_.push_back(words - 1);
+    last_words.push_back(words - 1);
   }
   for (std::int64_t word = 0; word <= UINT32_MAX; word += 1 << kGuideShift)
-    guide_.push_back(std::ranges::lower_bound(last_words_, word) - last_words_.begin());
+    guide.push_back(std::ranges::lower_bound(last_words, word) - last_words.begin());
+  tables_ = tables;
+  last_words_ = last_words;
+  guide_ = guide.data();
 }
 
 }  // namespace myelin::engine

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <memory>
+#include <span>
+
 #include "engine/random.h"
 
 namespace myelin::engine {
@@ -10,7 +13,7 @@ class DelayDraw {
   DelayDraw() = default;
   explicit DelayDraw(const Projection& projection);
 
-  bool operator==(const DelayDraw&) const = default;
+  bool operator==(const DelayDraw& other) const { return std::ranges::equal(last_words_, other.last_words_); }
   bool is_uniform() const { return last_words_.empty(); }
   // Of the likeliest delay, unless they are uniform.
   double largest_share() const { return largest_share_; }
@@ -27,8 +30,9 @@ class DelayDraw {
  private:
   static constexpr unsigned kGuideShift = 22;
 
-  std::vector<std::int64_t> last_words_;  // that give each delay or a shorter one; -1 if none does
-  std::vector<std::uint16_t> guide_;      // the least delay of the words with the same high bits
+  std::shared_ptr<const void> tables_;        // which copies share
+  std::span<const std::int64_t> last_words_;  // that give each delay or a shorter one; -1 if none does
+  const std::uint16_t* guide_ = nullptr;      // the least delay of the words with the same high bits
   double largest_share_ = 0;
 };
 

@@ -45,7 +45,7 @@ Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<c
 void Delivery::lay_windows() {
   summed_.clear();
   windows_.clear();
-  windows_over_.assign(layout_.bands(), {});
+  windows_over_.assign(std::bit_ceil(layout_.bands()), {});
   for (auto inflow = inflows_.begin(); const InputChannel& channel : channels_.channels()) {
     const std::uint32_t unscaled = summed_.size();
     summed_.push_back({channel});

@@ -16,6 +16,8 @@
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
+inline constexpr std::uint32_t kLeastDrawn = std::max(kWidth, 4U);
+
 #if HWY_TARGET <= HWY_SSE4
 
 class Generator {
@@ -44,6 +46,13 @@ class Generator {
     } while ((words += kWidth) < end);
   }
 
+  // The first words of the sequence 0. The base then moves past them.
+  HWY_INLINE Words next() {
+    const Words words = rounds(base_ ^ keys_[0]);
+    base_ += only<0>(kWidth / 4);
+    return words;
+  }
+
   // The first `kCount` words. All but the sequence is the same from call to call, and stays in registers.
   template <std::uint32_t kCount>
   HWY_INLINE void fill_start(std::uint32_t sequence, std::uint32_t* words) const {
@@ -58,18 +67,9 @@ class Generator {
     return rounds(hn::AndNot(only<0>(~0U), base_) ^ keys_[0] ^ flipped);
   }
 
-  // The same with a base of {0, 0, third, 0}, for a key that is used once and so is not worth registers.
-  template <std::uint32_t kCount>
-  static HWY_INLINE void fill_once(const Key& key, std::uint32_t third, std::uint32_t sequence, bool wide,
-                                   std::uint32_t* words) {
-    const auto key_of = [&](std::size_t round)
-                            MYELIN_INLINE { return hn::LoadDup128(kWord, key.round_key(round).data()); };
-    const Words start = key_of(0) ^ only<1>(sequence) ^ only<2>(third);
-#pragma GCC unroll 16
-    for (std::uint32_t first = 0; first < kCount; first += kWidth) {
-      const Words counters = hn::Load(kWord, kSteps) + only<0>(first / 4);
-      hn::StoreU(rounds(start ^ counters, key_of, wide), kWord, words + first);
-    }
+  // Writes kLeastDrawn words from the base plus a counter that has the first round's key in it already.
+  HWY_INLINE void fill_keyed(const Quad& counter, std::uint32_t* words) const {
+    hn::StoreU(rounds(base_ + hn::LoadDup128(kWord, counter.data())), kWord, words);
   }
 
  private:
@@ -92,36 +92,30 @@ class Generator {
   }
 
   HWY_INLINE Words rounds(Words state) const {
-    return rounds(
-        state, [this](std::size_t round) MYELIN_INLINE -> const Words& { return keys_[round]; }, wide_);
-  }
-
-  template <class KeyOf>
-  static HWY_INLINE Words rounds(Words state, const KeyOf& key_of, [[maybe_unused]] bool wide) {
 #if HWY_TARGET == HWY_AVX3_DL || HWY_TARGET == HWY_AVX2
     // Highway has no target for AVX2 with wide AES, which most such processors have.
-    if (HWY_TARGET == HWY_AVX3_DL || HWY_LIKELY(wide)) {
+    if (HWY_TARGET == HWY_AVX3_DL || HWY_LIKELY(wide_)) {
 #pragma GCC unroll 4
       for (std::size_t round = 1; round < kRounds; ++round)
-        asm("vaesenc %1, %0, %0" : "+v"(state.raw) : "vm"(key_of(round).raw));
-      asm("vaesenclast %1, %0, %0" : "+v"(state.raw) : "vm"(key_of(kRounds).raw));
+        asm("vaesenc %1, %0, %0" : "+v"(state.raw) : "vm"(keys_[round].raw));
+      asm("vaesenclast %1, %0, %0" : "+v"(state.raw) : "vm"(keys_[kRounds].raw));
       return state;
     }
 #endif
-    return by_quads(kWord, state, key_of);
+    return by_quads(kWord, state);
   }
 
-  template <class Tag, class KeyOf>
-  static HWY_INLINE hn::Vec<Tag> by_quads(Tag tag, hn::Vec<Tag> state, const KeyOf& key_of) {
+  template <class Tag>
+  HWY_INLINE hn::Vec<Tag> by_quads(Tag tag, hn::Vec<Tag> state) const {
     if constexpr (hn::MaxLanes(Tag()) > 4) {
       const hn::Half<Tag> half;
-      return hn::Combine(tag, by_quads(half, hn::UpperHalf(half, state), key_of),
-                         by_quads(half, hn::LowerHalf(half, state), key_of));
+      return hn::Combine(tag, by_quads(half, hn::UpperHalf(half, state)),
+                         by_quads(half, hn::LowerHalf(half, state)));
     } else {
 #pragma GCC unroll 4
       for (std::size_t round = 1; round < kRounds; ++round)
-        state.raw = _mm_aesenc_si128(state.raw, first_quad(key_of(round)));
-      return {_mm_aesenclast_si128(state.raw, first_quad(key_of(kRounds)))};
+        state.raw = _mm_aesenc_si128(state.raw, first_quad(keys_[round]));
+      return {_mm_aesenclast_si128(state.raw, first_quad(keys_[kRounds]))};
     }
   }
 
@@ -159,10 +153,9 @@ class Generator {
     fill(0, sequence, words, kCount);
   }
 
-  template <std::uint32_t kCount>
-  static void fill_once(const Key& key, std::uint32_t third, std::uint32_t sequence, bool /*wide*/,
-                        std::uint32_t* words) {
-    Generator(key, {0, 0, third, 0}).fill(0, sequence, words, kCount);
+  void fill_keyed(Quad counter, std::uint32_t* words) const {
+    for (std::size_t at = 0; at < 4; ++at) counter[at] = (counter[at] + base_[at]) ^ key_.round_key(0)[at];
+    std::memcpy(words, key_.draw(counter).data(), sizeof(Quad));
   }
 
  private:

@@ -61,11 +61,90 @@ HWY_NOINLINE void count_events(const PoissonTable& table, const Key& key, Step s
   });
 }
 
+// Writes the counts of the first stage, and lists where to look for those that
+// it leaves undecided: among the kHalfLanes from each place. Returns the end of the list.
+#if HWY_TARGET <= HWY_SSE4
+inline constexpr std::uint32_t kHalfLanes = 2 * kWidth;
+
+HWY_NOINLINE std::uint32_t* count_coarsely(const PoissonTable::Coarse& table, const Key& key,
+                                           const Quad& counter, std::span<std::uint16_t> counts,
+                                           std::uint32_t* undecided) {
+  const hn::Repartition<std::uint16_t, decltype(kWord)> halves;
+  const hn::Repartition<std::uint8_t, decltype(kWord)> bytes;
+  // Each half's high byte looks up the first low byte too, which this takes out again.
+  alignas(16) std::array<std::uint8_t, PoissonTable::kCoarse> low, high;
+  for (std::size_t at = 0; at < table.size(); ++at) {
+    low[at] = table[at];
+    high[at] = table[at] >> 8U ^ table[0];
+  }
+  const auto lows = hn::LoadDup128(bytes, low.data());
+  const auto highs = hn::LoadDup128(bytes, high.data());
+  const auto low_bits = hn::Set(halves, PoissonTable::kUndecided);
+  Generator generator(key, counter);
+  for (std::uint32_t at = 0; at < counts.size(); at += kHalfLanes) {
+    const auto drawn = hn::BitCast(halves, generator.next());
+    const auto places = drawn & low_bits;
+    const auto entries =
+        hn::TableLookupBytes(lows, places) ^ hn::ShiftLeft<8>(hn::TableLookupBytes(highs, places));
+    const auto count = hn::Min(drawn, entries) & low_bits;
+    hn::Store(count, halves, counts.data() + at);
+    if (HWY_UNLIKELY(
+            !hn::AllFalse(bytes, hn::BitCast(bytes, count) == hn::Set(bytes, PoissonTable::kUndecided))))
+      *undecided++ = at;
+  }
+  return undecided;
+}
+#else
+inline constexpr std::uint32_t kHalfLanes = 8;
+
+std::uint32_t* count_coarsely(const PoissonTable::Coarse& table, const Key& key, Quad counter,
+                              std::span<std::uint16_t> counts, std::uint32_t* undecided) {
+  for (std::uint32_t at = 0; at < counts.size(); ++counter[0]) {
+    *undecided++ = at;
+    for (const std::uint16_t drawn : std::bit_cast<std::array<std::uint16_t, kHalfLanes> >(key.draw(counter)))
+      counts[at++] = std::min(drawn, table[drawn % table.size()]) % table.size();
+  }
+  return undecided;
+}
+#endif
+
+HWY_NOINLINE void count_in_two_stages(const PoissonTable& table, const Key& key, Step step, NeuronRange slots,
+                                      float weight, float* inputs) {
+  constexpr std::uint32_t kAtOnce = 4 * kChunk;
+  const hn::Rebind<std::uint16_t, decltype(kWord)> narrow;
+  alignas(64) std::uint16_t counts[kAtOnce];
+  std::uint32_t undecided[kAtOnce / kHalfLanes];
+  for (std::uint32_t first = round_down(slots.first, kLanes); first < slots.last; first += kAtOnce) {
+    const NeuronRange part = overlap(slots, {first, first + kAtOnce});
+    std::uint32_t* const end =
+        count_coarsely(*table.coarse, key, counter_of(first / 2, 0, step),
+                       std::span(counts).first(round_up(part.last - first, 2 * kLanes)), undecided);
+    for (std::uint32_t at : std::span(undecided, end)) {
+      std::uint32_t words[kHalfLanes];
+      fill(key, counter_of(first + at, 1, step), words, kHalfLanes);
+      for (std::uint32_t lane = 0; lane < kHalfLanes; lane += kWidth, at += kWidth) {
+        const Words drawn = hn::LoadU(kWord, words + lane);
+        const Words fine =
+            hn::Min(drawn, look_up(table.entries.data(), drawn)) & hn::Set(kWord, PoissonTable::kSmall - 1);
+        const auto coarse = hn::Load(narrow, counts + at);
+        hn::Store(hn::IfThenElse(coarse == hn::Set(narrow, PoissonTable::kUndecided),
+                                 hn::DemoteTo(narrow, hn::BitCast(kInt, fine)), coarse),
+                  narrow, counts + at);
+      }
+    }
+    for_each_vector(part, [&, weight, inputs, first](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
+      const Words count = hn::PromoteTo(kWord, hn::Load(narrow, counts + (slot - first)));
+      lanes.store(hn::Load(kFloat, inputs + slot) + as_floats(count) * splat(weight), inputs + slot);
+    });
+  }
+}
+
 void poisson(const PoissonTable& table, const Key& key, Step step, NeuronRange slots, float weight,
              float* inputs) {
-  const auto kernel = !table.is_small()  ? count_events<false, true>
-                      : table.draws == 1 ? count_events<true, true>
-                                         : count_events<true, false>;
+  const auto kernel = table.coarse        ? count_in_two_stages
+                      : !table.is_small() ? count_events<false, true>
+                      : table.draws == 1  ? count_events<true, true>
+                                          : count_events<true, false>;
   kernel(table, key, step, slots, weight, inputs);
 }
 

@@ -21,7 +21,7 @@ std::vector<double> likelihoods(double mean, std::uint32_t least, std::size_t si
   return shares;
 }
 
-std::vector<std::uint32_t> alias_table(std::vector<double> shares) {
+std::vector<std::uint32_t> alias_table(std::vector<double> shares, double words = 0x1p32) {
   const std::size_t size = shares.size();
   const double total = std::accumulate(shares.begin(), shares.end(), 0.0);
   std::vector<std::uint32_t> poor;
@@ -30,7 +30,7 @@ std::vector<std::uint32_t> alias_table(std::vector<double> shares) {
   // An entry that is left over gives its own place either way.
   std::vector<std::uint32_t> entries(size);
   std::iota(entries.begin(), entries.end(), 0);
-  const double steps = 0x1p32 / size;
+  const double steps = words / size;
   while (!poor.empty() && !rich.empty()) {
     const std::uint32_t place = poor.back();
     const std::uint32_t donor = rich.back();
@@ -45,12 +45,37 @@ std::vector<std::uint32_t> alias_table(std::vector<double> shares) {
   return entries;
 }
 
+// Takes from the shares what the table gives.
+PoissonTable::Coarse take_coarse_table(std::vector<double>& shares) {
+  constexpr std::uint32_t kSize = PoissonTable::kCoarse;
+  constexpr std::uint32_t kHalfWords = 1U << 16U;
+  const double total = std::accumulate(shares.begin(), shares.end(), 0.0);
+  for (double& share : shares) share *= kHalfWords / total;
+  // An entry may have to give its own place once more than it is asked to.
+  std::vector<double> whole;
+  for (std::uint32_t count = 0; count < PoissonTable::kUndecided; ++count)
+    whole.push_back(std::max(std::floor(shares[count]) - 1, 0.0));
+  whole.push_back(kHalfWords - std::accumulate(whole.begin(), whole.end(), 0.0));
+  PoissonTable::Coarse table{};
+  std::ranges::copy(alias_table(whole, kHalfWords), table.begin());
+  for (std::uint32_t place = 0; place < kSize; ++place) {
+    const std::uint32_t donor = table[place] % kSize;
+    const std::uint32_t kept = table[place] / kSize + (place < donor ? 1 : 0);
+    const std::uint32_t given = kHalfWords / kSize - kept;
+    if (place != PoissonTable::kUndecided) shares[place] -= kept;
+    if (donor != PoissonTable::kUndecided) shares[donor] -= given;
+  }
+  return table;
+}
+
 }  // namespace
 
-PoissonTable::PoissonTable(double mean) {
+PoissonTable::PoissonTable(double mean, bool in_two_stages) {
   if (mean <= kSmallMean * kMostDraws) {
     draws = std::max(1U, static_cast<std::uint32_t>(std::ceil(mean / kSmallMean)));
-    entries = alias_table(likelihoods(mean / draws, 0, kSmall));
+    std::vector<double> shares = likelihoods(mean / draws, 0, kSmall);
+    if (in_two_stages && draws == 1) coarse = take_coarse_table(shares);
+    entries = alias_table(shares);
     return;
   }
   const double reach = kDeviations * std::sqrt(mean);

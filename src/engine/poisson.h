@@ -1,5 +1,8 @@
 #pragma once
 
+#include <array>
+#include <optional>
+
 #include "base/types.h"
 
 namespace myelin::engine {
@@ -12,12 +15,20 @@ struct PoissonTable {
   static constexpr std::uint32_t kSmall = 32;
   static constexpr std::uint32_t kMostDraws = 8;
 
-  explicit PoissonTable(double mean);
+  static constexpr std::uint32_t kCoarse = 16;
+  static constexpr std::uint16_t kUndecided = kCoarse - 1;
+  using Coarse = std::array<std::uint16_t, kCoarse>;
+
+  // `in_two_stages` is for fine steps, at which these draws are much of the work.
+  explicit PoissonTable(double mean, bool in_two_stages = false);
   bool is_small() const { return entries.size() == kSmall; }
 
   std::vector<std::uint32_t> entries;  // a power of two of them
   std::uint32_t least = 0;             // added to each draw
   std::uint32_t draws = 1;             // summed, which keeps the table small for a moderate mean
+  // The first of two stages, which needs only half a word. Its probabilities are rounded down. What that
+  // leaves over is the chance of kUndecided, and `entries` then make up each count's remainder.
+  std::optional<Coarse> coarse;
 };
 
 }  // namespace myelin::engine

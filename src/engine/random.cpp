@@ -88,6 +88,12 @@ Key::Key(std::uint64_t seed, Purpose purpose, std::uint32_t a, std::uint32_t b, 
   *this = Key(root.draw({static_cast<std::uint32_t>(purpose), a, b, c}));
 }
 
+Key Key::with_common_rounds() const {
+  Key common{Quad{}};
+  common.round_keys_[0] = {round_keys_[0][0] & 0xffff0000U, 0, round_keys_[0][2], round_keys_[0][3]};
+  return common;
+}
+
 Quad Key::draw(const Quad& counter) const {
   Quad state;
   for (std::size_t word = 0; word < 4; ++word) state[word] = counter[word] ^ round_keys_[0][word];

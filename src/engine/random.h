@@ -34,6 +34,10 @@ class Key {
   // The indices name the population, projection or stimulus, so that no other one's draws matter.
   Key(std::uint64_t seed, Purpose purpose, std::uint32_t a, std::uint32_t b = 0, std::uint32_t c = 0);
 
+  // Such keys differ only in the first round's, which is merely mixed into the counter, and leaves its second
+  // word and the low half of its first alone. So one loop can draw for many, with the rest in registers.
+  Key with_common_rounds() const;
+
   // Without special instructions, and slow.
   Quad draw(const Quad& counter) const;
   const Quad& round_key(std::size_t round) const { return round_keys_[round]; }

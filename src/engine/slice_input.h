@@ -35,7 +35,7 @@ class SliceInput {
   const SlotLayout layout_;
   const std::uint32_t first_band_;
   const InputChannels lags_;
-  std::vector<BandInput> bands_;
+  std::deque<BandInput> bands_;
   // The bundles that are not banded.
   InputChannels channels_;  // until they are planned
   std::optional<Delivery> others_;

@@ -3,14 +3,22 @@
 #include <bit>
 
 #include "base/errors.h"
+#include "base/knob.h"
 #include "engine/buffer.h"
 #include "model/wiring.h"
 
 namespace myelin::engine {
 namespace {
 
-constexpr std::uint32_t kEnoughBands = 16;
-constexpr std::uint32_t kNarrowestBand = 2048;
+// Threads share finer steps by whole bands only, so a small module needs more of them.
+std::uint32_t bands_for_fine_steps(std::uint32_t slots) {
+  // A node leaves a core free, so this shares out evenly on machines with 8, 16 and 32.
+  static const std::uint32_t kEnough = knob("K_BANDS", 28);
+  static const std::uint32_t kWidest = knob("K_WIDEST", 8192);
+  constexpr std::uint32_t kNarrowest = 2048;
+  if (slots < kEnough * kNarrowest) return std::bit_floor(std::max(slots / kNarrowest, 1U));
+  return round_up((slots + kWidest - 1) / kWidest, kEnough);
+}
 
 }  // namespace
 
@@ -23,9 +31,8 @@ SlotLayout::SlotLayout(const ModuleSpec& module, NeuronRange own)
     own_slots_.first += std::clamp(own.first, first, last) - first;
     own_slots_.last += std::clamp(own.last, first, last) - first;
   }
-  bands_ = std::bit_ceil((slots() + kWidestBand - 1) / kWidestBand);
-  // Threads share finer steps by whole bands only, so a small module needs more of them.
-  while (module.steps > 1 && bands_ < kEnoughBands && slots() / bands_ >= 2 * kNarrowestBand) bands_ *= 2;
+  bands_ = module.steps > 1 ? bands_for_fine_steps(slots())
+                            : std::bit_ceil((slots() + kWidestBand - 1) / kWidestBand);
   band_width_ = round_up((slots() + bands_ - 1) / bands_, kLanes);
 }
 

@@ -26,7 +26,7 @@ inline NeuronRange extent(const Group& group) {
 
 inline constexpr std::uint32_t kWidestBand = 16'384;
 
-// Slots are cut into equal *bands*, a power of two of them, each small enough for its input sums to stay in
+// Slots are cut into equal *bands*, each small enough for its input sums to stay in
 // the first-level cache. Bands are also what threads share out. Synapses are drawn band by band, so the
 // cut is part of the format, and depends on nothing but the module's populations and step.
 class SlotLayout {

@@ -41,7 +41,7 @@ Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module
         currents_.back().key = std::make_unique<NoiseKey>(model, Purpose::kStimulus, index);
     } else if (stimulus.rate > 0) {
       noises_.push_back({stimulus, slots, NoiseKey(model, Purpose::kStimulus, index),
-                         PoissonTable(stimulus.rate / 1000 / steps_)});
+                         PoissonTable(stimulus.rate / 1000 / steps_, steps_ > 1)});
     }
   }
   for (std::size_t sample = 0; sample < wiring.sensors.size(); ++sample) {

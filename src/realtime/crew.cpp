@@ -3,7 +3,11 @@
 #include <immintrin.h>
 
 #include <algorithm>
+#include <cstdio>
+#include <string>
 #include <utility>
+
+#include "base/knob.h"
 
 namespace myelin {
 namespace {
@@ -11,7 +15,7 @@ namespace {
 constexpr std::uint64_t kShareMask = 0xffff;
 constexpr std::size_t kSharesForEach = 16;
 // A thread that waits longer may be keeping the one that it waits for off a core.
-constexpr Nanos kCrewPatience = 200 * kMicrosecond;
+const Nanos kCrewPatience = knob("K_PATIENCE", 200) * kMicrosecond;
 constexpr Nanos kBetweenLooksAround = 50 * kMicrosecond;
 constexpr Nanos kBetweenInvitations = 250 * kMicrosecond;
 
@@ -21,7 +25,7 @@ Crew::Crew(TickHost& host, unsigned width)
     : host_(host), seats_(width), claims_(std::min<std::size_t>(kSharesForEach * width, kShareMask)) {}
 
 void Crew::begin(unsigned threads) {
-  wanted_ = std::clamp(threads, 1U, cores_.load()) - 1;
+  if (const unsigned wanted = std::clamp(threads, 1U, cores_.load()) - 1; wanted != wanted_) wanted_ = wanted;
   keep_own_core(0);
   if (helpers_ < wanted_) invite(host_.now());
 }
@@ -34,7 +38,11 @@ void Crew::invite(Nanos now) {
 
 Nanos Crew::end() {
   if (invited_ != 0) invited_ = 0;
-  return help_time_.exchange(0) - std::exchange(waited_, 0);
+  Nanos time = 0;
+  for (const Seat& seat : seats_) time += seat.time;
+  t_first_ = true;
+  const Nanos before = std::exchange(help_time_, time);
+  return time - before - std::exchange(waited_, 0);
 }
 
 unsigned Crew::vacancies() const {
@@ -53,25 +61,69 @@ void Crew::for_each(std::size_t count, const std::function<void(std::size_t)>& b
   if (helpers_ < wanted_) {
     if (const Nanos now = host_.now(); now - invited_at_ >= kBetweenInvitations) invite(now);
   }
-  left_to_helpers_ += shares - work(loop, 0);
+  static const char* const trace = std::getenv("K_TRACE");
+  const auto clock = [&] { return trace != nullptr ? host_.now() : 0; };
+  const Nanos t0 = clock();
+  left_to_helpers_ += shares - work(loop, 0, true);
+  const Nanos t1 = clock();
+  left_to_helpers_ -= work(loop, 0, false);
+  const Nanos t2 = clock();
   await_helpers();
+  if (trace != nullptr) {
+    if (t_last_ != 0) (std::exchange(t_first_, false) ? t_between_ : t_serial_) += t0 - t_last_;
+    t_last_ = clock();
+    t_own_ += t1 - t0, t_steal_ += t2 - t1, t_wait_ += t_last_ - t2, t_present_ += helpers_;
+    t_all_.push_back(t_last_ - t0);
+    static const int n = knob("K_LOOPS", 5000);
+    if (++t_loops_ % n == 0) {
+      std::ranges::sort(t_all_);
+      t_seats_.resize(seats_.size());
+      std::vector<Nanos> each;
+      for (unsigned s = 1; s <= wanted_; ++s)
+        each.push_back(seats_[s].time - std::exchange(t_seats_[s], seats_[s].time));
+      std::ranges::sort(each);
+      if (FILE* out = std::fopen(trace, "a")) {
+        const double u = 1e-3 / n;
+        std::fprintf(out, "tk%.1f se%.1f ow%.1f st%.1f wa%.1f h%.1f r%.0f/%.0f/%.0f s%.0f/%.0f/%.0f\n",
+                     t_between_ * u, t_serial_ * u, t_own_ * u, t_steal_ * u, t_wait_ * u,
+                     1.0 * t_present_ / n, t_all_[n / 10] * 1e-3, t_all_[n / 2] * 1e-3,
+                     t_all_[n * 99 / 100] * 1e-3, each.front() * u, each[each.size() / 2] * u,
+                     each.back() * u);
+        std::fclose(out);
+      }
+      t_all_.clear();
+      t_between_ = t_serial_ = t_own_ = t_steal_ = t_wait_ = t_present_ = 0;
+    }
+  }
   if (!failed_) return;
   failed_ = false;
   std::rethrow_exception(std::exchange(failure_, nullptr));
 }
 
+std::uint32_t Crew::helped() const {
+  std::uint32_t shares = 0;
+  for (const Seat& seat : seats_) shares += seat.shares;
+  return shares;
+}
+
 void Crew::await_helpers() {
-  if (helped_ == left_to_helpers_) return;
+  if (helped() == left_to_helpers_) return;
   const Nanos began = host_.now();
   Nanos now = began;
-  for (std::uint32_t seen = helped_; seen != left_to_helpers_; seen = helped_, now = host_.now()) {
+  for (; helped() != left_to_helpers_; now = host_.now()) {
     _mm_pause();
     if (now - began < kCrewPatience / 2) continue;
-    leader_sleeps_ = true;
-    helped_.wait(seen);
-    leader_sleeps_ = false;
+    leader_sleeps_ = 1;
+    if (helped() != left_to_helpers_) leader_sleeps_.wait(1);
+    leader_sleeps_ = 0;
   }
   waited_ += now - began;
+}
+
+void Crew::report(Seat& seat, unsigned shares, Nanos time) {
+  seat.time.store(seat.time + time, std::memory_order_relaxed);
+  seat.shares += shares;
+  if (leader_sleeps_ != 0 && leader_sleeps_.exchange(0) != 0) leader_sleeps_.notify_one();
 }
 
 bool Crew::try_share(std::uint64_t loop, std::size_t share) {
@@ -87,17 +139,23 @@ bool Crew::try_share(std::uint64_t loop, std::size_t share) {
   return true;
 }
 
-// A seat has the same run of shares in every loop, which keeps their data in its cache. It then takes others'
-// from their ends. Returns how many it did.
-unsigned Crew::work(std::uint64_t loop, unsigned seat) {
+// A seat has the same run of shares in every loop, which keeps their data in its cache. In case they do not
+// all fit, it starts with the one that it did last. It then takes others' from their ends. Returns how many
+// it did.
+unsigned Crew::work(std::uint64_t loop, unsigned seat, bool own) {
   const std::size_t shares = loop & kShareMask;
   const unsigned seats = std::max(wanted_.load(), seat) + 1;
   const std::size_t first = (shares * seat + seats - 1) / seats;
   const std::size_t last = (shares * (seat + 1) + seats - 1) / seats;
+  static const bool turns = knob("K_TURNS", 1) != 0;
+  const bool rising = (!turns || loop / (kShareMask + 1) % 2 == 0) == own;
+  const std::size_t from = own ? first : last;
+  const std::size_t count = own ? last - first : shares - (last - first);
   unsigned done = 0;
-  for (std::size_t share = first; share < last; ++share) done += try_share(loop, share) ? 1 : 0;
-  for (std::size_t back = 1; back <= shares - (last - first); ++back)
-    done += try_share(loop, back <= first ? first - back : first + shares - back) ? 1 : 0;
+  for (std::size_t each = 0; each < count; ++each) {
+    const std::size_t share = from + (rising ? each : count - 1 - each);
+    done += try_share(loop, share < shares ? share : share - shares) ? 1 : 0;
+  }
   return done;
 }
 
@@ -140,14 +198,14 @@ void Crew::help(unsigned thread, const std::function<bool()>& has_better_to_do) 
   for (Nanos now = idle_since, looked_around = now; seat <= wanted_ && keep_own_core(seat);
        now = host_.now()) {
     if (const std::uint64_t loop = loop_; std::exchange(seen, loop) != loop) {
-      const unsigned done = work(loop, seat);
-      idle_since = host_.now();
-      if (done > 0) {
-        help_time_ += idle_since - now;
-        helped_ += done;
-        if (leader_sleeps_) helped_.notify_one();
+      for (const bool own : {true, false}) {
+        // With a share for each seat, looking through the others' is worth it only if some are empty.
+        if (!own && (loop & kShareMask) <= helpers_ + 1) break;
+        const unsigned done = work(loop, seat, own);
+        idle_since = host_.now();
+        if (done > 0) report(seats_[seat], done, idle_since - now);
+        now = idle_since;
       }
-      now = idle_since;
     }
     if (now - idle_since >= kCrewPatience) {
       invited_ = 0;  // or it would come straight back

@@ -38,12 +38,17 @@ class Crew final : public Parallel {
   struct alignas(64) Seat {
     std::atomic<bool> taken = false;
     std::atomic<int> core = -1;
+    // What its helpers have ever done. With one count for all, they would queue for its cache line.
+    std::atomic<std::uint32_t> shares = 0;
+    std::atomic<Nanos> time = 0;
   };
 
   bool keep_own_core(unsigned seat);
   void invite(Nanos now);
   unsigned take_seat(unsigned thread);
-  unsigned work(std::uint64_t loop, unsigned seat);
+  unsigned work(std::uint64_t loop, unsigned seat, bool own);
+  void report(Seat& seat, unsigned shares, Nanos time);
+  std::uint32_t helped() const;
   bool try_share(std::uint64_t loop, std::size_t share);
   void await_helpers();
 
@@ -58,9 +63,7 @@ class Crew final : public Parallel {
   const std::function<void(std::size_t)>* body_ = nullptr;
   std::size_t count_ = 0;
 
-  alignas(64) std::atomic<std::uint32_t> helped_ = 0;  // shares, ever
-  std::atomic<Nanos> help_time_ = 0;
-  std::atomic<bool> leader_sleeps_ = false;
+  alignas(64) std::atomic<int> leader_sleeps_ = 0;
   std::atomic<bool> failed_ = false;
   std::exception_ptr failure_;
 
@@ -72,6 +75,11 @@ class Crew final : public Parallel {
   alignas(64) std::uint32_t left_to_helpers_ = 0;
   Nanos invited_at_ = 0;
   Nanos waited_ = 0;
+  Nanos help_time_ = 0;  // up to the last end()
+  Nanos t_serial_ = 0, t_own_ = 0, t_steal_ = 0, t_wait_ = 0, t_last_ = 0, t_loops_ = 0, t_between_ = 0,
+        t_present_ = 0;
+  std::vector<Nanos> t_all_, t_seats_;
+  bool t_first_ = false;
 };
 
 }  // namespace myelin

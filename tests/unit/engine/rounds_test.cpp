@@ -1,7 +1,10 @@
 // Bands that take several steps without hearing of each other, against the plainest way to the same spikes.
 #include <gtest/gtest.h>
 
+#include "engine/isa.h"
+#include "engine/poisson.h"
 #include "unit/engine/simulation.h"
+#include "unit/engine/statistics.h"
 
 namespace myelin {
 namespace {
@@ -38,6 +41,7 @@ TEST(Rounds, OfRedrawnSynapsesGiveTheSpikesOfTheirListInSingleSteps) {
            Recurrence{"m.s", "m", "{fixed_total = 60000}", 0.125, "{normal = [1.5, 0.75], min = 0.05}"},
            {"m.s", "m.a", "{fixed_outdegree = 2000}", 0.25, "{uniform = [0.1, 0.3]}"},
            {"m.s", "m.a[4500:4502]", "{fixed_outdegree = 4500}", 0x1p-10, "0.3"},  // sums that carry
+           {"m", "m.a[4400:4700]", "{fixed_outdegree = 24}", 0x1p-6, "{uniform = [0.1, 3]}"},  // many tiles
            {"m.a", "m", "{fixed_outdegree = 8}", 2, "{normal = [3, 1.5], min = 0.3}"},
            {"m", "m.b[50:4000]", "{fixed_total = 40000}", -1, "{uniform = [1, 12]}"},
        }) {
@@ -70,6 +74,73 @@ TEST(BandedSynapses, DeliverTheSameIfTheyArePlastic) {
         text + "plasticity = {rule = 'stdp', w_max = 1, A_plus = 0, A_minus = 0, delay_is = 'axonal'}\n", 10);
     for (std::size_t tick = 0; tick < expected.ticks.size(); ++tick)
       ASSERT_TRUE(plastic.ticks[tick].probes == expected.ticks[tick].probes) << to << ", tick " << tick;
+  }
+}
+
+// Such a probe has the input summed a second time, in bands that must be the module's.
+TEST(BandedSynapses, ShowInAConductanceInEveryBand) {
+  const Model model = seeded("step = 0.1\n" + module("m") + firing_at("s", "0.5") +
+                             population("a", 9000, "IF_cond_exp") + probe("m.a[8000:9000]", "gsyn_exc") +
+                             projection("m.s", "m.a", "{fixed_outdegree = 20000}", 0x1p-10, "0.4"));
+  std::vector<float> expected(1000);
+  for (const Synapse& synapse : synapses_of(model)) {
+    if (synapse.target >= 8000) expected[synapse.target - 8000] += synapse.weight;
+  }
+  Serial serial;
+  Lockstep run(model, {}, serial, serial);
+  run.step();
+  EXPECT_TRUE(run.outputs()[0].probes == expected);
+}
+
+TEST(Rounds, GiveTheSameBitsOnEveryInstructionSet) {
+  const std::string text =
+      mixed_bands() + stimulus("m.a[3:4999]", "poisson = {rate = 75000, weight = 0.001}") +
+      projection("m.s", "m", "{fixed_outdegree = 3000}", 0.01, "{normal = [1.5, 0.75], min = 0.05}") +
+      projection("m.a", "m", "{fixed_outdegree = 8}", 0.1, "{normal = [3, 1.5]}");
+  const Trace expected = simulate(text, 20);
+  for (const char* set : {"scalar", "sse4", "avx2", "avx2-vaes", "avx512", "avx512-vaes"}) {
+    engine::limit_instruction_set(set);
+    EXPECT_TRUE(simulate(text, 20).ticks.back().probes == expected.ticks.back().probes) << set;
+  }
+}
+
+TEST(PoissonInTwoStages, GivesEachCountItsProbability) {
+  // Of each outcome of an alias table, whose entries have so many values.
+  const auto chances = [](const auto& entries, double values) {
+    std::vector<double> sums(engine::PoissonTable::kSmall);
+    for (std::size_t place = 0; place < entries.size(); ++place) {
+      const std::size_t alias = entries[place] % entries.size();
+      const std::size_t below = entries[place] / entries.size() + (place < alias ? 1 : 0);
+      sums[place] += below / values;
+      sums[alias] += 1.0 / entries.size() - below / values;
+    }
+    return sums;
+  };
+  for (double mean = 1e-7; mean <= 8; mean *= 1.01) {
+    const engine::PoissonTable table(mean, true);
+    std::vector<double> first = chances(table.coarse.value(), 0x1p16);
+    const double undecided = std::exchange(first[engine::PoissonTable::kUndecided], 0);
+    const std::vector<double> second = chances(table.entries, 0x1p32);
+    for (unsigned count = 0; count < first.size(); ++count)
+      ASSERT_NEAR(first[count] + undecided * second[count], poisson(mean, count), 1e-10) << mean;
+  }
+}
+
+// A cell fires if its count of the step reaches its threshold. From 15 on, only the second stage gives that.
+TEST(PoissonInTwoStages, DrivesCellsWithCommonAndRareCounts) {
+  constexpr double kMean = 7.5;
+  constexpr double kDraws = 9001 * 200;
+  for (const unsigned least : {1, 8, 14, 15, 16, 20}) {
+    const std::string cell =
+        fmt::format("tau_m = 1e-6, tau_refrac = 0, v_rest = 0, v_reset = 0, v_thresh = {}", least - 0.5);
+    const Trace trace = simulate("step = 0.1\n" + module("m") + population("p", 9001, "IF_curr_delta", cell) +
+                                     stimulus("m", "poisson = {rate = 75000, weight = 1}"),
+                                 20);
+    double chance = 1;
+    for (unsigned count = 0; count < least; ++count) chance -= poisson(kMean, count);
+    double spikes = 0;
+    for (const TickOutput& tick : trace.ticks) spikes += tick.fired.size();
+    EXPECT_NEAR(spikes, chance * kDraws, kDeviations * std::sqrt(chance * (1 - chance) * kDraws)) << least;
   }
 }
 
