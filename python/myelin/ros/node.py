@@ -1,0 +1,235 @@
+"""The node. One thread follows the run's clock and publishes commands. ROS's own takes in messages, and
+stops the robot when there are no commands to give, so that it does even while the first waits for the run.
+"""
+
+import importlib
+import math
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import numpy as np
+from rclpy.clock import Clock, ClockType
+from rclpy.duration import Duration
+from rclpy.exceptions import InvalidTopicNameException
+from rclpy.executors import SingleThreadedExecutor
+from rclpy.node import Node
+from rclpy.qos import DurabilityPolicy, QoSProfile, ReliabilityPolicy
+from std_msgs.msg import String
+
+from .._core import InputError, RunError
+from ..connection import Connection
+from .messages import BadMessage
+from .table import Vector
+from .topics import ActuatorTopic, Qos, SensorTopic
+
+_WATCH_PERIOD_S = 0.01
+_LOOK_PERIOD_TICKS = 5  # at an actuator that is published less often
+_COMPLAINT_PERIOD_S = 5.0
+_LAST_WORDS = 5  # a subscriber that is not reliable may miss some
+
+
+def _profile(qos: Qos) -> Any:
+    return QoSProfile(
+        depth=qos.depth,
+        reliability=ReliabilityPolicy[qos.reliability.upper()],
+        durability=DurabilityPolicy[qos.durability.upper()],
+    )
+
+
+def _message_class(name: str) -> Any:
+    module, _, kind = name.replace("/", ".").rpartition(".")
+    return getattr(importlib.import_module(module), kind)
+
+
+class _Subscriber:
+    def __init__(self, node: Node, run: Connection, spec: SensorTopic) -> None:
+        self.spec = spec
+        self._run = run
+        self._log = node.get_logger()
+        self._heard = -math.inf
+        self._complained = -math.inf
+        self._owes_quiet_sample = True
+        node.create_subscription(_message_class(spec.type), spec.topic, self._receive, _profile(spec.qos))
+
+    def is_quiet(self) -> bool:
+        return time.monotonic() - self._heard > self.spec.timeout_s
+
+    def fill_silence(self) -> None:
+        if self.spec.quiet_sample is not None and self._owes_quiet_sample and self.is_quiet():
+            self._owes_quiet_sample = False
+            self._run.offer(self.spec.name, self.spec.quiet_sample)
+
+    def _receive(self, message: Any) -> None:
+        try:
+            if (sample := self.spec.sample(message)) is not None:
+                self._run.offer(self.spec.name, sample)
+                self._heard = time.monotonic()
+                self._owes_quiet_sample = True
+        except (BadMessage, InputError) as cause:
+            if time.monotonic() - self._complained >= _COMPLAINT_PERIOD_S:
+                self._complained = time.monotonic()
+                self._log.warning(f"a message on {self.spec.topic} is left out: {cause}")
+
+
+class _Publisher:
+    def __init__(self, node: Node, run: Connection, spec: ActuatorTopic) -> None:
+        self.spec = spec
+        self.next_tick = 0  # in which a command is to go out
+        self._run = run
+        self._actuator = run.actuator(spec.name)
+        self._clock = node.get_clock()
+        self._message = _message_class(spec.type)()
+        self._publisher = node.create_publisher(type(self._message), spec.topic, _profile(spec.qos))
+        self._rates: Vector = np.empty(0)
+        self._due = -math.inf  # when those were, by time.monotonic()
+        self._next_safe = -math.inf
+
+    def is_late(self) -> bool:
+        return time.monotonic() - self._due > self.spec.timeout_s
+
+    def look(self) -> None:
+        try:
+            tick, rates = self._actuator.now(timeout=0)
+        except TimeoutError:
+            return
+        now = time.monotonic()
+        if (until_due := self._run.time_until(tick + 1)) is not None:
+            self._rates, self._due = rates.astype(float), now + until_due
+
+    def takes_turn(self, tick: int) -> bool:
+        period = self.spec.period_ticks
+        next_tick = math.ceil((tick // period + 1) * period)
+        # It differs after a resume too, which may set the clock back.
+        is_new, self.next_tick = next_tick != self.next_tick, next_tick
+        return is_new
+
+    def publish_command(self) -> None:
+        try:
+            values = self.spec.convert(self._rates)
+        except BadMessage as cause:
+            raise InputError(f"the command on {self.spec.topic}: {cause}") from None
+        self._publish(values, self._due)
+        self._next_safe = -math.inf
+
+    def publish_safe(self, at_once: bool = False) -> None:
+        now = time.monotonic()
+        if self.spec.safe is not None and (at_once or now >= self._next_safe):
+            self._next_safe = now + self.spec.period_ticks / 1000 - _WATCH_PERIOD_S / 2
+            self._publish(self.spec.safe, now)
+
+    def await_delivery(self) -> None:
+        self._publisher.wait_for_all_acked(Duration(seconds=0.2))
+
+    def _publish(self, values: Vector, due: float) -> None:
+        self.spec.layout.write(values, self._message)
+        if header := getattr(self._message, "header", None):
+            header.frame_id = self.spec.frame
+            age_ns = round((time.monotonic() - due) * 1e9)
+            stamp = max(self._clock.now().nanoseconds - age_ns, 0)
+            header.stamp.sec, header.stamp.nanosec = divmod(stamp, 10**9)
+        self._publisher.publish(self._message)
+
+
+class Bridge:
+    def __init__(self, run: Connection, sensors: list[SensorTopic], actuators: list[ActuatorTopic]) -> None:
+        self._run = run
+        # Each service would add to what the executor does for every message.
+        self._node = node = Node("myelin", start_parameter_services=False)
+        try:
+            self._subscribers = [_Subscriber(node, run, spec) for spec in sensors]
+            self._publishers = [_Publisher(node, run, spec) for spec in actuators]
+        except InvalidTopicNameException as error:
+            raise InputError(str(error)) from None
+        self._states = node.create_publisher(
+            String, "~/state", _profile(Qos("reliable", "transient_local", 1))
+        )
+        self._told = ""
+        self._clock_state = "waiting"
+        self._publishing = threading.Lock()
+        # A simulator's clock may stand still.
+        node.create_timer(_WATCH_PERIOD_S, self._watch, clock=Clock(clock_type=ClockType.STEADY_TIME))
+
+    def serve(self, interrupted: Callable[[], bool]) -> None:
+        """Until the run ends. However it leaves, the robot is told to stop. Raises RunError."""
+        executor = SingleThreadedExecutor()
+        executor.add_node(self._node)
+        leaving = threading.Event()
+
+        def spin() -> None:
+            while not leaving.is_set():
+                executor.spin_once()
+
+        with ThreadPoolExecutor(1) as thread:
+            spinning = thread.submit(spin)
+            try:
+                while not (interrupted() or spinning.done()) and self._follow_clock():
+                    pass
+            finally:
+                leaving.set()
+                spinning.exception()
+                self._leave()
+        spinning.result()
+
+    def _follow_clock(self) -> bool:
+        """Publishes what is due, and sleeps until more is. False once the run has ended."""
+        tick = self._run.tick()
+        if self._run.time_until(tick) is None:
+            return self._await_clock()
+        self._clock_state = "running"
+        for publisher in self._publishers:
+            publisher.look()
+        due = [publisher for publisher in self._publishers if publisher.takes_turn(tick)]
+        with self._publishing:
+            for publisher in due if self._state() == "running" else ():
+                publisher.publish_command()
+        wake = min([tick + _LOOK_PERIOD_TICKS, *(publisher.next_tick for publisher in self._publishers)])
+        wait = self._run.time_until(wake) or 0
+        # The clock's tick stays at the run's end until that is saved.
+        time.sleep(max(wait, 0) if wait > 0 or self._run.tick() > tick else 0.001)
+        return True
+
+    def _await_clock(self) -> bool:
+        if self._run.ended():
+            if (saved := self._run.saved()) < self._run.end():
+                raise RunError(f"the run failed, or its nodes were lost, at saved tick {saved}")
+            return False
+        if self._clock_state == "running":
+            self._clock_state = "halted"
+        time.sleep(_WATCH_PERIOD_S)
+        return True
+
+    def _state(self) -> str:
+        if self._clock_state != "running":
+            return self._clock_state
+        if any(publisher.is_late() for publisher in self._publishers):
+            return "late"
+        quiet = [each.spec.topic for each in self._subscribers if each.spec.stops_robot and each.is_quiet()]
+        return " ".join(["quiet", *quiet]) if quiet else "running"
+
+    def _watch(self) -> None:
+        with self._publishing:
+            state = self._state()
+            for publisher in self._publishers if state != "running" else ():
+                publisher.publish_safe()
+        self._tell(state)
+        for subscriber in self._subscribers:
+            subscriber.fill_silence()
+
+    def _tell(self, state: str) -> None:
+        if state != self._told:
+            self._told = state
+            self._states.publish(String(data=state))
+            self._node.get_logger().info(state)
+
+    def _leave(self) -> None:
+        for _ in range(_LAST_WORDS):
+            for publisher in self._publishers:
+                publisher.publish_safe(at_once=True)
+            self._tell("ended")
+            time.sleep(_WATCH_PERIOD_S)
+        for publisher in self._publishers:
+            publisher.await_delivery()
+        self._node.destroy_node()
