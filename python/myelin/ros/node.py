@@ -2,6 +2,7 @@
 stops the robot when there are no commands to give, so that it does even while the first waits for the run.
 """
 
+import contextlib
 import importlib
 import math
 import threading
@@ -11,12 +12,14 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 from rclpy.clock import Clock, ClockType
 from rclpy.duration import Duration
 from rclpy.exceptions import InvalidTopicNameException
 from rclpy.executors import SingleThreadedExecutor
 from rclpy.node import Node
 from rclpy.qos import DurabilityPolicy, QoSProfile, ReliabilityPolicy
+from rclpy.serialization import serialize_message
 from std_msgs.msg import String
 
 from .._core import InputError, RunError
@@ -77,60 +80,68 @@ class _Subscriber:
 class _Publisher:
     def __init__(self, node: Node, run: Connection, spec: ActuatorTopic) -> None:
         self.spec = spec
-        self.next_tick = 0  # in which a command is to go out
         self._run = run
         self._actuator = run.actuator(spec.name)
         self._clock = node.get_clock()
-        self._message = _message_class(spec.type)()
-        self._publisher = node.create_publisher(type(self._message), spec.topic, _profile(spec.qos))
-        self._rates: Vector = np.empty(0)
-        self._due = -math.inf  # when those were, by time.monotonic()
+        kind = _message_class(spec.type)
+        self._publisher = node.create_publisher(kind, spec.topic, _profile(spec.qos))
+        self._command, self._safe = kind(), kind()  # one for each thread
+        self._prepared = b""
+        self._due = -math.inf  # when that is, by time.monotonic()
         self._next_safe = -math.inf
 
     def is_late(self) -> bool:
         return time.monotonic() - self._due > self.spec.timeout_s
 
-    def look(self) -> None:
-        try:
-            tick, rates = self._actuator.now(timeout=0)
-        except TimeoutError:
-            return
-        now = time.monotonic()
-        if (until_due := self._run.time_until(tick + 1)) is not None:
-            self._rates, self._due = rates.astype(float), now + until_due
+    def turn_after(self, tick: int) -> int:
+        """The next tick at whose beginning a command goes out."""
+        return max(math.ceil((tick // self.spec.period_ticks + 1) * self.spec.period_ticks), tick + 1)
 
-    def takes_turn(self, tick: int) -> bool:
-        period = self.spec.period_ticks
-        next_tick = math.ceil((tick // period + 1) * period)
-        # It differs after a resume too, which may set the clock back.
-        is_new, self.next_tick = next_tick != self.next_tick, next_tick
-        return is_new
+    def prepare_for(self, turn: int) -> bool:
+        """Modules compute ahead of the clock, so a command can mostly be made before its time."""
+        try:
+            command = self._actuator.at(turn - 1, timeout=0)
+        except (TimeoutError, InputError, RunError):  # the run is late, or ends before
+            return False
+        self._prepare(*command)
+        return True
+
+    def prepare_newest(self) -> None:
+        with contextlib.suppress(TimeoutError):
+            self._prepare(*self._actuator.now(timeout=0))
 
     def publish_command(self) -> None:
-        try:
-            values = self.spec.convert(self._rates)
-        except BadMessage as cause:
-            raise InputError(f"the command on {self.spec.topic}: {cause}") from None
-        self._publish(values, self._due)
+        self._publisher.publish(self._prepared)
         self._next_safe = -math.inf
 
     def publish_safe(self, at_once: bool = False) -> None:
         now = time.monotonic()
         if self.spec.safe is not None and (at_once or now >= self._next_safe):
             self._next_safe = now + self.spec.period_ticks / 1000 - _WATCH_PERIOD_S / 2
-            self._publish(self.spec.safe, now)
+            self._publisher.publish(self._filled(self._safe, self.spec.safe, now))
 
     def await_delivery(self) -> None:
         self._publisher.wait_for_all_acked(Duration(seconds=0.2))
 
-    def _publish(self, values: Vector, due: float) -> None:
-        self.spec.layout.write(values, self._message)
-        if header := getattr(self._message, "header", None):
+    def _prepare(self, tick: int, rates: NDArray[np.float32]) -> None:
+        now = time.monotonic()
+        if (until_due := self._run.time_until(tick + 1)) is None:
+            return
+        try:
+            values = self.spec.convert(rates.astype(float))
+        except BadMessage as cause:
+            raise InputError(f"the command on {self.spec.topic}: {cause}") from None
+        self._prepared = serialize_message(self._filled(self._command, values, now + until_due))
+        self._due = now + until_due
+
+    def _filled(self, message: Any, values: Vector, due: float) -> Any:
+        self.spec.layout.write(values, message)
+        if header := getattr(message, "header", None):
             header.frame_id = self.spec.frame
             age_ns = round((time.monotonic() - due) * 1e9)
             stamp = max(self._clock.now().nanoseconds - age_ns, 0)
             header.stamp.sec, header.stamp.nanosec = divmod(stamp, 10**9)
-        self._publisher.publish(self._message)
+        return message
 
 
 class Bridge:
@@ -147,6 +158,7 @@ class Bridge:
             String, "~/state", _profile(Qos("reliable", "transient_local", 1))
         )
         self._told = ""
+        self._turn = 0  # the tick at whose beginning it last woke
         self._clock_state = "waiting"
         self._publishing = threading.Lock()
         # A simulator's clock may stand still.
@@ -174,21 +186,24 @@ class Bridge:
         spinning.result()
 
     def _follow_clock(self) -> bool:
-        """Publishes what is due, and sleeps until more is. False once the run has ended."""
-        tick = self._run.tick()
-        if self._run.time_until(tick) is None:
+        """Publishes the next commands when they are due. False once the run has ended."""
+        if (until_origin := self._run.time_until(0)) is None:
             return self._await_clock()
         self._clock_state = "running"
-        for publisher in self._publishers:
-            publisher.look()
-        due = [publisher for publisher in self._publishers if publisher.takes_turn(tick)]
+        tick = math.floor(-1000 * until_origin)  # unlike tick(), it goes on while the last ticks are saved
+        if self._turn > tick + 1:  # an outage has set the clock back
+            self._turn = tick
+        turns = [each.turn_after(self._turn) for each in self._publishers]
+        turn = max(min([tick + _LOOK_PERIOD_TICKS, *turns]), tick)
+        due = [each for each, own in zip(self._publishers, turns) if own <= turn]
+        unprepared = [each for each in self._publishers if not each.prepare_for(turn)]
+        time.sleep(min(max(self._run.time_until(turn) or 0, 0), _WATCH_PERIOD_S))
+        for publisher in unprepared:
+            publisher.prepare_newest()
         with self._publishing:
             for publisher in due if self._state() == "running" else ():
                 publisher.publish_command()
-        wake = min([tick + _LOOK_PERIOD_TICKS, *(publisher.next_tick for publisher in self._publishers)])
-        wait = self._run.time_until(wake) or 0
-        # The clock's tick stays at the run's end until that is saved.
-        time.sleep(max(wait, 0) if wait > 0 or self._run.tick() > tick else 0.001)
+        self._turn = turn
         return True
 
     def _await_clock(self) -> bool:
