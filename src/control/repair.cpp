@@ -52,7 +52,10 @@ class PlacementRepair {
       load_[nodes_[0]] += work(module, true);
     }
     for (const std::size_t slot : {0, 1}) {
-      if (must_go(slot)) fill(slot, substitute(slot));
+      if (!must_go(slot)) continue;
+      const bool is_lost = !detector_.can_store(nodes_[slot]);
+      fill(slot, substitute(slot));
+      if (is_lost) call_reserve_with_pages(slot);
     }
     // Both are sound and only hold, so nothing else would call on a node that has come back with the memory.
     if (nobody_computes() && !context_.progress.over()) fill(0, substitute(0, /*must_compute=*/true));
@@ -224,6 +227,14 @@ class PlacementRepair {
     const NodeId node =
         reserve != kNoNode && sound(reserve) && apart(reserve, slot) ? reserve : substitute(slot);
     if (node != kNoNode) nodes_.push_back(node);
+  }
+
+  // The substitute will take many seconds to fetch the pages, and saving need not wait for that.
+  void call_reserve_with_pages(std::size_t slot) {
+    const NodeId reserve = context_.placement.reserve(module_);
+    if (reserve != kNoNode && context_.running() && learns(run_, module_) && sound(reserve) &&
+        !on_twins_machine(reserve, slot) && std::ranges::count(nodes_, reserve) == 0)
+      nodes_.push_back(reserve);
   }
 
   // To take over from one of two holders in one zone, or kNoNode.

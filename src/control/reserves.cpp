@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/pages.h"
+#include "control/memory_budget.h"
 
 namespace myelin {
 namespace {
@@ -41,11 +41,10 @@ entry::Place choose_reserves(const RunContext& context, const FailureDetector& d
            std::ranges::none_of(staying, shares_machine) && !needs_record;
   };
 
+  MemoryBudget memory(context, detector);
   std::vector<int> burden = burdens(context);
   std::map<NodeId, std::vector<NodeId>> chosen_for;  // by holder
   for (ModuleId module = 0; module < placement.holders.size(); ++module) {
-    // A stand-in for one that learns would still wait for its weights.
-    if (learns(*context.run, module)) continue;
     const Homes staying = placement.staying(module);
     const NodeId present = placement.reserve(module);
     if (fits(module, present) && domains.lost_with(present, staying) == 0) continue;
@@ -55,7 +54,8 @@ entry::Place choose_reserves(const RunContext& context, const FailureDetector& d
     }
     // Only one in a third zone can stand in for either holder.
     const auto rank = [&](NodeId node) {
-      return std::tuple(domains.lost_with(node, staying), node != present, cost[node]);
+      return std::tuple(domains.lost_with(node, staying), node != present, !memory.fits(module, node),
+                        cost[node]);
     };
     NodeId best = kNoNode;
     for (NodeId node = 0; node < nodes.size(); ++node) {

@@ -11,13 +11,12 @@ namespace myelin {
 
 bool has_room(const Tail& tail, Tick saved, bool learns, bool memory_is_short) {
   constexpr Tick kMaxTicks = 8 * kChunkTicks;
-  constexpr std::size_t kMaxBytes = 256 << 20;
   // It must always get to a checkpoint behind which it can be pruned. Those of a module that learns may be
   // further apart than that, and a holder that does not compute is given them only along with new blocks.
   const CheckpointPtr newest = tail.checkpoint_by(tail.end() - kLongestReach);
   const bool prunable = !learns && newest && newest->tick >= tail.start() + kChunkTicks;
   const Tick start = prunable ? tail.start() : std::max(tail.start(), saved);
-  const bool fits = !memory_is_short && tail.bytes() < kMaxBytes;
+  const bool fits = !memory_is_short && tail.bytes() < kMostTailBytes;
   return tail.end() - start < kMaxTicks && (fits || tail.end() < saved + kFeedHistory);
 }
 

@@ -6,6 +6,8 @@
 
 namespace myelin {
 
+inline constexpr std::size_t kMostTailBytes = 256 << 20;
+
 // A computing copy's hold on its runner. It tells the runner what the tail has and has room for, and checks
 // the runner's blocks against the tail or adds them to it.
 class Computation {

@@ -35,12 +35,13 @@ std::optional<Tick> end_of_burst(const Tail& tail, Tick from) {
 
 }  // namespace
 
-Copy::Copy(RunContext& context, ModuleLog& log, TickPort& port, ModuleId module)
+Copy::Copy(RunContext& context, ModuleLog& log, TickPort& port, ModuleId module, std::vector<Tick> pages)
     : context_(context),
       log_(log),
       port_(port),
       module_(module),
       chunk_store_(context, module, tail().start()),
+      pages_(context, module, std::move(pages)),
       shipper_(context),
       young_until_(context.running() && context.run->options.paced ? context.now + kYouth : INT64_MIN) {}
 
@@ -140,6 +141,11 @@ void Copy::doubt_all() {
 void Copy::discard_files() {
   lists_.discard();
   pages_.discard();
+}
+
+std::vector<Tick> Copy::leave_pages() {
+  lists_.discard();
+  return pages_.release();
 }
 
 bool Copy::all_archived() const {

@@ -15,8 +15,8 @@ namespace myelin {
 // computes, its runner. recovery.h decides what it does next.
 class Copy {
  public:
-  // The log has a tail for the module.
-  Copy(RunContext& context, ModuleLog& log, TickPort& port, ModuleId module);
+  // The log has a tail for the module. `pages` are those that this node has fetched as its reserve.
+  Copy(RunContext& context, ModuleLog& log, TickPort& port, ModuleId module, std::vector<Tick> pages = {});
 
   void receive(NodeId from, const msg::Fetch& fetch);
   void receive(NodeId from, msg::Shipment& shipment);
@@ -54,8 +54,9 @@ class Copy {
   bool has_pages() const { return tail().has_pages(); }
   void doubt_pages() { pages_.doubt_all(); }
   void doubt_snapshot(std::uint32_t number) { snapshots_.doubt(number); }
-  // Once it is spent.
+  // Once it is spent. The second keeps the pages, and says which they are.
   void discard_files();
+  std::vector<Tick> leave_pages();
   msg::CopyReport report(std::size_t most_blocks) const;
 
   const SavedDigest& confirmed() const { return confirmation_.confirmed(); }
@@ -89,7 +90,7 @@ class Copy {
   const ModuleId module_;
   ChunkStore chunk_store_;
   ListStore lists_{context_, module_};
-  PageStore pages_{context_, module_};
+  PageStore pages_;
   const bool learns_ = learns(*context_.run, module_);
   SnapshotStore snapshots_{context_, module_};
   Shipper shipper_;

@@ -19,14 +19,15 @@ Channel channel_for(const FileId& id) {
 void FileServer::receive(NodeId from, const msg::FileRequest& request) {
   constexpr std::size_t kMostReads = 64;
   const FileId& id = request.id;
+  const Channel channel = request.trickles ? Channel::kTrickle : channel_for(id);
   if (const auto copy = copies_.find(id.module); copy != copies_.end()) copy->second.lend(from, id);
-  const std::size_t backlog = context_.host.backlog(from, channel_for(id));
+  const std::size_t backlog = context_.host.backlog(from, channel);
   if (const auto offered = offered_.find({from, id}); offered != offered_.end()) {
     offered->second.asked = context_.now;
-    if (backlog == 0) context_.send(from, notice_of(offered->second.parcel), channel_for(id));
+    if (backlog == 0) context_.send(from, notice_of(offered->second.parcel), channel);
     return;
   }
-  if (leaving_[{from, channel_for(id)}].has(id, backlog) || backlog > kMaxFileBacklog ||
+  if (leaving_[{from, channel}].has(id, backlog) || backlog > kMaxFileBacklog ||
       reading_.size() >= kMostReads || !reading_.emplace(from, id).second)
     return;
   lifeline_.on_disk(
@@ -41,21 +42,21 @@ void FileServer::receive(NodeId from, const msg::FileRequest& request) {
         Parcel parcel = id.kind == FileId::Kind::kSnapshot && goes_as_parcel(file) ? Parcel(file) : Parcel();
         return std::pair(std::move(file), std::move(parcel));
       },
-      [this, from, id](std::pair<Bytes, Parcel> answer, const std::string& error) {
+      [this, from, id, channel](std::pair<Bytes, Parcel> answer, const std::string& error) {
         reading_.erase({from, id});
         auto& [message, parcel] = answer;
         if (parcel.name().size != 0) {
-          context_.send(from, notice_of(parcel), channel_for(id));
+          context_.send(from, notice_of(parcel), channel);
           offered_[{from, id}] = {std::move(parcel), context_.host.now()};
           return;
         }
         if (!message.empty()) {
-          leaving_[{from, channel_for(id)}].add(id, message.size());
-          return context_.send_encoded(from, std::move(message), channel_for(id));
+          leaving_[{from, channel}].add(id, message.size());
+          return context_.send_encoded(from, std::move(message), channel);
         }
         if (const auto copy = copies_.find(id.module); copy != copies_.end()) copy->second.doubt(id);
         // What could not be read may be intact, and silence sends the asker on to the next node.
-        if (error.empty()) context_.send(from, msg::FileCopy{id}, channel_for(id));
+        if (error.empty()) context_.send(from, msg::FileCopy{id}, channel);
       });
 }
 

@@ -19,6 +19,7 @@ Participant::Participant(Host& host, NodeId self, std::shared_ptr<const Blueprin
   const RunOptions& options = context_.run->options;
   host.impair_links({options.link_delay, options.link_jitter, options.link_loss});
   for (const ModuleId module : log_.modules()) open_copy(module);
+  if (founding || !options.reserves) strays_until_ = kMaxTick;
   lifeline_.on_disk(
       host, DiskLane::kArchive, [run = id()](Files& files) { return read_outcome(files, run); },
       [this](const std::optional<Outcome>& outcome, const std::string& /*error*/) {
@@ -26,8 +27,8 @@ Participant::Participant(Host& host, NodeId self, std::shared_ptr<const Blueprin
       });
 }
 
-Copy& Participant::open_copy(ModuleId module) {
-  return copies_.try_emplace(module, context_, log_, port_, module).first->second;
+Copy& Participant::open_copy(ModuleId module, std::vector<Tick> pages) {
+  return copies_.try_emplace(module, context_, log_, port_, module, std::move(pages)).first->second;
 }
 
 Copy* Participant::copy_of(ModuleId module) {
@@ -64,9 +65,9 @@ void Participant::from_node(NodeId from, Message& message) {
   const auto to_copy = [&](ModuleId module, auto& about) {
     if (Copy* copy = copy_of(module)) copy->receive(from, about);
   };
-  const auto to_tail = [&](auto& about) {
-    const auto reserve = reserves_.find(about.module);
-    reserve == reserves_.end() ? to_copy(about.module, about) : reserve->second.receive(from, about);
+  const auto to_tail = [&](ModuleId module, auto& about) {
+    const auto reserve = reserves_.find(module);
+    reserve == reserves_.end() ? to_copy(module, about) : reserve->second.receive(from, about);
   };
   std::visit(Overloaded{
                  [&](const msg::Consensus& consensus) { member_.receive(from, consensus); },
@@ -80,10 +81,10 @@ void Participant::from_node(NodeId from, Message& message) {
                  [&](msg::Departure& departure) { roster_.receive(std::move(departure)); },
                  [&](const msg::ClockProbe& probe) { member_.receive(from, probe); },
                  [&](const msg::LinkProbe& probe) { reporter_.links().receive(from, probe); },
-                 [&](const msg::StatePiece& piece) { to_tail(piece); },
+                 [&](const msg::StatePiece& piece) { to_tail(piece.module, piece); },
                  [&](const msg::Invite& invite) { reporter_.invited(from, invite); },
                  [&](const msg::Fetch& fetch) { to_copy(fetch.module, fetch); },
-                 [&](msg::Shipment& shipment) { to_tail(shipment); },
+                 [&](msg::Shipment& shipment) { to_tail(shipment.module, shipment); },
                  [&](msg::Items& items) {
                    if (mender_.receive(from, items)) return;
                    items.stream == kLogStream ? member_.receive(from, items) : to_copy(items.stream, items);
@@ -91,7 +92,7 @@ void Participant::from_node(NodeId from, Message& message) {
                  [&](const msg::FileRequest& request) { file_server_.receive(from, request); },
                  [&](const msg::ParcelRequest& request) { file_server_.receive(from, request); },
                  [&](msg::FileCopy& file) {
-                   if (!mender_.receive(from, file)) to_copy(file.id.module, file);
+                   if (!mender_.receive(from, file)) to_tail(file.id.module, file);
                  },
                  [&](msg::Bulletin& bulletin) { hear(from, bulletin); },
                  [&](const auto& /*for_clients*/) { throw DecodeError("a message that no node takes"); },
@@ -149,9 +150,10 @@ void Participant::follow_placement() {
   for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
     if (context_.placement.find(module, context_.self) == nullptr || copies_.contains(module)) continue;
     auto reserve = reserves_.extract(module);
-    log_.put(module,
-             reserve ? std::move(reserve.mapped()).take() : empty_tail(context_.run->options, module));
-    open_copy(module);
+    auto [tail, pages] = reserve ? std::move(reserve.mapped()).take()
+                                 : std::pair(empty_tail(context_.run->options, module), std::vector<Tick>());
+    log_.put(module, std::move(tail));
+    open_copy(module, std::move(pages));
   }
   reserved_.clear();
   for (const auto& [module, node] : context_.placement.reserves) {
@@ -163,9 +165,23 @@ void Participant::poll_reserves(bool memory_is_short) {
   const auto wanted = [&](ModuleId module) {
     return context_.running() && !copies_.contains(module) && std::ranges::binary_search(reserved_, module);
   };
+  for (auto& [module, reserve] : reserves_) {
+    if (!wanted(module)) reserve.discard();
+  }
   std::erase_if(reserves_, [&](const auto& reserve) { return !wanted(reserve.first); });
   for (const ModuleId module : reserved_) {
     if (wanted(module)) reserves_.try_emplace(module, context_, module).first->second.poll(memory_is_short);
+  }
+}
+
+// It may have been a reserve before it restarted. A saved mark that moves shows that two holders have pages.
+void Participant::remove_stray_pages() {
+  if (!reporter_.informed() || !context_.running()) return;
+  if (!strays_until_) strays_until_ = progress().saved;
+  if (progress().saved <= *strays_until_) return;
+  strays_until_ = kMaxTick;
+  for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
+    if (!copies_.contains(module) && !reserves_.contains(module)) PageStore(context_, module).discard();
   }
 }
 
@@ -219,6 +235,7 @@ void Participant::poll_parts() {
   if (reporter_.informed()) poll_copies(port_.paced_limit(), memory_is_short);
   if (reporter_.informed() && in_progress()) mender_.poll();
   poll_reserves(memory_is_short);
+  remove_stray_pages();
   port_.flush();
   log_.poll();
   if (const bool failing = !log_.error().empty(); std::exchange(disk_failing_, failing) && !failing)
@@ -247,8 +264,13 @@ void Participant::poll_copies(Tick limit, bool memory_is_short) {
       ++copy;
       continue;
     }
-    log_.drop(copy->first);
-    copy->second.discard_files();
+    const ModuleId module = copy->first;
+    if (copy->second.has_pages() && std::ranges::binary_search(reserved_, module)) {
+      reserves_.try_emplace(module, context_, module, log_.tail(module), copy->second.leave_pages());
+    } else {
+      copy->second.discard_files();
+    }
+    log_.drop(module);
     copy = copies_.erase(copy);
   }
 }
@@ -361,6 +383,7 @@ void Participant::repair_logs(const msg::Inspection& found, const archive::Inven
 void Participant::doubt_disk() {
   member_.doubt(0);
   for (auto& [module, copy] : copies_) copy.doubt_all();
+  for (auto& [module, reserve] : reserves_) reserve.doubt_all();
   stored_outcome_ = {-1, 0};
   store_setup();
 }

@@ -57,12 +57,13 @@ class Participant {
   void add_nodes();
   void hear_own_ledger();
   Copy* copy_of(ModuleId module);
-  Copy& open_copy(ModuleId module);
+  Copy& open_copy(ModuleId module, std::vector<Tick> pages = {});
   void follow_placement();
   void poll_parts();
   bool copies_may_wait();
   void poll_copies(Tick limit, bool memory_is_short);
   void poll_reserves(bool memory_is_short);
+  void remove_stray_pages();
   bool lacks_memory_for_tails();
   Tick synced() const;
   std::string trouble() const;
@@ -86,7 +87,8 @@ class Participant {
   RosterKeeper roster_{context_};
 
   TailMemory memory_{context_};
-  std::vector<ModuleId> reserved_;  // by the placement
+  std::vector<ModuleId> reserved_;    // by the placement
+  std::optional<Tick> strays_until_;  // the saved mark that it first heard of, until that has been passed
   std::int64_t placement_version_ = -1;
   OutcomeVersion stored_outcome_{-1, 0};
   std::optional<std::int64_t> recalled_entries_;  // of the outcome on disk at the start, once that is read

@@ -15,8 +15,11 @@ constexpr Tick kFarAhead = 2 * kBlockTicks;
 constexpr Nanos kBacklogWait = 2 * kMillisecond;
 constexpr Nanos kCrossingTime = 500 * kMillisecond;
 constexpr std::size_t kMostEncodedBetweenTicks = 256 << 10;
-// A tail spans up to two chunks. A reserve would never catch up with one that grows faster than this.
-constexpr std::size_t kMostReserveBytes = 2 * kChunkTicks * kTrickleBytesPerTick;
+
+// A reserve would never catch up with it. A tail spans up to two chunks, or more if it has pages.
+bool outgrows_trickle(const Tail& tail) {
+  return tail.bytes() > std::max(tail.end() - tail.start(), 2 * kChunkTicks) * kTrickleBytesPerTick;
+}
 
 }  // namespace
 
@@ -65,7 +68,7 @@ void Shipper::answer(NodeId to, Asker& asker, const Tail& tail, Tick confirmed) 
   const Tick ahead = tail.reach() - std::max(fetch.from, fetch.reach);
   const bool has_wanted = fetch.skips && tail.checkpoints().back()->tick > fetch.checkpoint;
   if (ahead < (fetch.only_if_ahead && !has_wanted ? kFarAhead : 1)) return;
-  if (fetch.in_reserve && tail.bytes() > kMostReserveBytes) return;
+  if (fetch.in_reserve && outgrows_trickle(tail)) return;
   const bool afresh = fetch.from < tail.start();
   if (afresh && !starts_early_enough(tail, context_.run->options.first_tick, saved)) return;
   // An asker that computes renews its fetch with each block. Sending the same blocks behind each other would

@@ -380,7 +380,8 @@ struct SetupRequest {
 // To any node, for a piece of a module's synapse lists, a page of its checkpoint, or a snapshot.
 struct FileRequest {
   FileId id;
-  MYELIN_FIELDS(id)
+  bool trickles = false;  // nobody waits for it
+  MYELIN_FIELDS(id, trickles)
 };
 
 struct FileCopy {

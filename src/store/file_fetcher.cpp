@@ -13,6 +13,7 @@ namespace {
 
 // Between rounds. Short, since saving may be waiting.
 constexpr Nanos kAskAgain = 100 * kMillisecond;
+constexpr Nanos kTrickleTime = 2 * kSecond;
 
 }  // namespace
 
@@ -32,6 +33,12 @@ void FileFetcher::fetch_from(NodeId source) {
   due_ = 0;
 }
 
+void FileFetcher::trickle(bool trickles) {
+  if (!std::exchange(trickles_, trickles) || trickles || !error_.empty()) return;
+  asks_ = 0;
+  due_ = 0;
+}
+
 void FileFetcher::poll() {
   if (!wanted_ || on_disk_ || !context_.reached(due_)) return;
   // After each round of the others it looks at its own disk, where a command may have put the file.
@@ -41,8 +48,8 @@ void FileFetcher::poll() {
     asked_ = nodes[asks_++];
     inflow_.flows(context_.host, asked_, Channel::kPast);
   }
-  context_.send(asked_, msg::FileRequest{*wanted_}, Channel::kBulk);
-  context_.wake_at(due_ = context_.now + patience_);
+  context_.send(asked_, msg::FileRequest{*wanted_, trickles_}, Channel::kBulk);
+  context_.wake_at(due_ = context_.now + (trickles_ ? kTrickleTime : patience_));
 }
 
 // A snapshot may take long to come, or wait behind old chunks.

@@ -31,6 +31,8 @@ class FileFetcher {
   bool on_disk() const { return on_disk_; }
   const std::string& error() const { return error_; }
 
+  // For files that nobody waits for.
+  void trickle(bool trickles);
   // It is asked first.
   void fetch_from(NodeId source);
   void receive(NodeId from, msg::FileCopy& answer);
@@ -53,6 +55,7 @@ class FileFetcher {
   bool on_disk_ = false;
   std::string error_;
 
+  bool trickles_ = false;
   bool missing_ = false;
   std::size_t asks_ = 0;
   NodeId source_ = kNoNode;

@@ -20,7 +20,8 @@ constexpr Nanos kLoanTime = 3 * kSecond;
 
 }  // namespace
 
-PageStore::PageStore(RunContext& context, ModuleId module) : context_(context), module_(module) {
+PageStore::PageStore(RunContext& context, ModuleId module, std::vector<Tick> held)
+    : context_(context), module_(module), held_(std::move(held)) {
   if (learns(*context.run, module)) context.host.expect_large_buffers();
 }
 
@@ -134,7 +135,9 @@ void PageStore::poll(const Tail& tail, bool held, std::optional<Tick> computed) 
   remove_old(tail);
   const CheckpointPtr begun = std::exchange(target_, nullptr);
   if (held && to_survey_.empty()) choose_target(tail, begun, computed);
-  fetch();
+  // Nobody waits for a reserve's pages, nor for those of a stand-in that can vouch for ticks already.
+  const bool stands_in = role() == HolderRole::kExtra && !computed && whole_by(tail, settled());
+  fetch(role() == HolderRole::kNone || stands_in);
 }
 
 // One at a time, so that new pages do not wait behind them all.
@@ -157,6 +160,10 @@ void PageStore::choose_target(const Tail& tail, const CheckpointPtr& begun, std:
   };
   for (const CheckpointPtr& checkpoint : tail.checkpoints()) {
     if (checkpoint->tick > settled() || checkpoint->pages.empty()) continue;
+    // A snapshot's pages would stay on a reserve's disk for good.
+    if (role() == HolderRole::kNone &&
+        page_of(context_.run->options, *checkpoint, 0).kind == FileId::Kind::kKeptPage)
+      continue;
     // Its own runner makes them sooner than they would come, unless it is far behind.
     const Tick period = Sweeps(context_.run->options, module_, checkpoint->pages.size()).period();
     const bool own = computed && (waiting() > 0 || *computed <= checkpoint->tick) &&
@@ -166,7 +173,7 @@ void PageStore::choose_target(const Tail& tail, const CheckpointPtr& begun, std:
   }
 }
 
-void PageStore::fetch() {
+void PageStore::fetch(bool trickles) {
   while (target_ && std::ssize(fetchers_) < kFetchesAtOnce)
     fetchers_.emplace_back(context_, kAnswerTime, std::bind_front(&PageStore::hear, this))
         .fetch_from(source_);
@@ -176,11 +183,14 @@ void PageStore::fetch() {
   }
   std::size_t page = 0;
   for (FileFetcher& fetcher : fetchers_) {
-    for (; target_ && !fetcher.wanted() && !fetcher.on_disk() && page < target_->pages.size(); ++page) {
+    // Blocks trickle behind the pages, so those go one at a time.
+    const bool is_used = target_ && (!trickles || &fetcher == &fetchers_.front());
+    for (; is_used && !fetcher.wanted() && !fetcher.on_disk() && page < target_->pages.size(); ++page) {
       const FileId id = page_of(context_.run->options, *target_, page);
       if (!has(id) && std::ranges::count(fetchers_, std::optional(id), &FileFetcher::wanted) == 0)
         fetcher.fetch(id);
     }
+    fetcher.trickle(trickles);
     fetcher.poll();
   }
 }

@@ -15,7 +15,9 @@ class PageStore {
   // Before so many wait for the disk, the copy must stop computing.
   static constexpr std::size_t kMostWaiting = 32;
 
-  PageStore(RunContext& context, ModuleId module);
+  // `held` is what release() has given on this node, so that those pages need not be read again.
+  PageStore(RunContext& context, ModuleId module, std::vector<Tick> held = {});
+  std::vector<Tick> release() const { return doubted_ || !to_survey_.empty() ? std::vector<Tick>() : held_; }
 
   void write(const PageFilePtr& page);
   std::size_t waiting() const { return waiting_ + failed_.size(); }
@@ -57,9 +59,10 @@ class PageStore {
   bool has(Tick page) const { return std::ranges::binary_search(held_, page); }
   void hold(Tick page);
   Tick settled() const;
+  HolderRole role() const { return context_.placement.role(module_, context_.self); }
   void survey();
   void choose_target(const Tail& tail, const CheckpointPtr& begun, std::optional<Tick> computed);
-  void fetch();
+  void fetch(bool trickles);
   void hear(const FileFetcher::Attempt& attempt);
   void remove_old(const Tail& tail);
   void remove_before(Tick tick);

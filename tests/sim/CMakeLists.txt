@@ -8,7 +8,7 @@ gtest_discover_tests(test_sim_world DISCOVERY_MODE PRE_TEST)
 
 add_library(sim_brains STATIC growth/brains.cpp)
 target_link_libraries(sim_brains PUBLIC sim_world node client)
-add_executable(test_sim_growth growth/growth_test.cpp growth/hops_test.cpp growth/steps_test.cpp)
+add_executable(test_sim_growth growth/growth_test.cpp growth/hops_test.cpp growth/reserves_test.cpp growth/steps_test.cpp)
 target_link_libraries(test_sim_growth PRIVATE sim_brains GTest::gtest_main)
 gtest_discover_tests(test_sim_growth DISCOVERY_MODE PRE_TEST)
 
