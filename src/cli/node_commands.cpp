@@ -1,5 +1,6 @@
 #include "cli/node_commands.h"
 
+#include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/Config.hpp>
@@ -23,6 +24,7 @@ void add_node_command(CLI::App& app) {
   command.add_option("--parent", options->parent)->group("");
   command.callback([options] {
     spdlog::set_level(spdlog::level::info);
+    spdlog::cfg::load_env_levels();
     serve_node(*options);
   });
 }

@@ -1,8 +1,32 @@
 #include "node/tick_port.h"
 
+#include "control/memory_budget.h"
 #include "protocol/checks.h"
+#include "protocol/pages.h"
+#include "store/module_files.h"
 
 namespace myelin {
+namespace {
+
+// Those that this node may be called to help with, as far as they leave it half of its memory. Building one
+// takes as long as most of a burst.
+std::vector<ModuleId> modules_to_keep_built(const RunContext& context) {
+  const Blueprint& run = *context.run;
+  if (run.options.stay || context.progress.over()) return {};
+  MemoryBudget memory(run, run.wiring, context.placement,
+                      [&](NodeId /*self*/) { return context.host.memory_limit() / 2; });
+  std::vector<ModuleId> modules;
+  for (const auto& [module, node] : context.placement.reserves) {
+    if (node != context.self || learns(run, module) || list_pieces(run, module) > 0 ||
+        !memory.fits(module, node))
+      continue;
+    memory.take(module, node);
+    modules.push_back(module);
+  }
+  return modules;
+}
+
+}  // namespace
 
 TickPort::TickPort(const RunContext& context)
     : context_(context),
@@ -50,6 +74,11 @@ void TickPort::follow(const Ledger& ledger) {
 
 void TickPort::flush() {
   if (RunView view = present_view(); view != view_) {
+    if (view.placement != view_.placement || view.phase != view_.phase) {
+      post([modules = modules_to_keep_built(context_)](Scheduler& scheduler) {
+        scheduler.keep_built(modules);
+      });
+    }
     view_ = view;
     tasks_.insert(tasks_.begin(), [view = std::move(view)](Scheduler& scheduler) { scheduler.follow(view); });
   }

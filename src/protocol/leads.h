@@ -10,6 +10,8 @@ namespace myelin {
 inline constexpr double kFullLoad = 0.8;
 // From this load on, copies follow. Under a lesser one that does harm, since it cuts the loops within a node.
 inline constexpr double kOverload = 2;
+// A helper goes on only from a checkpoint that is no further than this behind the saved mark.
+inline constexpr Tick kFreshTicks = 4 * kBlockTicks;
 
 // By module: the placement's own choice, or else one that shares the planned work out. Every node comes to
 // the same result.

@@ -1,6 +1,7 @@
 #include "realtime/pipeline.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace myelin {
 namespace {
@@ -307,9 +308,12 @@ void Pipeline::closed(Tick from, Tick to, const RunView& view) {
     track.extend(stepper_->actuators[index++]);
     track.drop_before(std::min(view.saved - kFeedHistory, to));
   }
+  const auto events = stepper_->events().last(to - from);
+  times_[from % 2].events = std::reduce(events.begin(), events.end());
   timekeeper_.finished(from, to, times_[from % 2], view);
   output_->tick = to;
   output_->tick_cost = timekeeper_.cost();
+  output_->tick_events = timekeeper_.events();
 }
 
 void Pipeline::hand_back_block() {

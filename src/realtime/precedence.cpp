@@ -1,5 +1,7 @@
 #include "realtime/precedence.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -15,6 +17,9 @@ constexpr Tick kAskingGap = 4;
 constexpr Nanos kSilence = 5 * kAskingGap * kTickLength;
 // Copies that are no further apart are level.
 constexpr Tick kLevel = 1;
+// The same once the burst is over. Giving way for less would cut the loops within a node again and again.
+constexpr Tick kNearlyLevel = kBlockTicks / 2;
+constexpr double kFarMore = 3;
 
 }  // namespace
 
@@ -36,14 +41,27 @@ double Precedence::surge(const Copy& copy) const {
          std::fmax(context_.run->plan.work[copy.module], kLeastWork);
 }
 
+// If all copies were level. A follower's cost may be that of a burst which the others have left.
+double Precedence::load(std::span<const Copy> copies) const {
+  double surge_of_first = 0;
+  for (const Copy& copy : copies)
+    surge_of_first = std::max(surge_of_first, gives_way(copy.module) ? 0 : surge(copy));
+  double cost = 0;
+  for (const Copy& copy : copies) {
+    const bool is_left_behind = surge_of_first > 0 && surge(copy) > kFarMore * surge_of_first &&
+                                standings_[copy.module].tick >= copy.tick + kNearlyLevel;
+    cost += static_cast<double>(copy.tick_cost) * (is_left_behind ? surge_of_first / surge(copy) : 1);
+  }
+  return cost / kTickLength / context_.run->nodes[context_.self].threads;
+}
+
 // It is still in a burst that the copies which go first have left. They would wait for each of its long
 // tasks.
 bool Precedence::skips(const Copy& copy, double surge_of_first, Nanos now) {
-  constexpr double kFarMore = 3;
-  constexpr Nanos kTimeForCheckpoint = 250 * kMillisecond;
+  constexpr Nanos kTimeForCheckpoint = kSecond;
   Standing& standing = standings_[copy.module];
   if (surge_of_first == 0 || surge(copy) < kFarMore * std::max(surge_of_first, 1.0) ||
-      standing.tick < copy.tick + kBlockTicks / 2)
+      standing.tick < copy.tick + kNearlyLevel)
     return false;
   if (standing.skips_until == kNever)
     standing.skips_until = now + (learns(*context_.run, copy.module) ? 0 : kTimeForCheckpoint);
@@ -54,10 +72,7 @@ Nanos Precedence::poll(std::span<const Copy> copies, Tick paced_limit, Nanos now
   const Blueprint& run = *context_.run;
   if (!run.options.paced) return kNever;
   const Placement& placement = *view_.placement;
-  Nanos cost = 0;
-  for (const Copy& copy : copies) cost += copy.tick_cost;
-  const bool overloaded =
-      static_cast<double>(cost) > kOverload * run.nodes[context_.self].threads * kTickLength;
+  const bool overloaded = load(copies) > kOverload;
 
   bool any_asks = false;
   std::vector<std::tuple<bool, Tick, const Copy*>> waiting;
@@ -81,8 +96,10 @@ Nanos Precedence::poll(std::span<const Copy> copies, Tick paced_limit, Nanos now
       leaders_ = leading_holders(run, placement);
     const bool leads = leaders_[module] == context_.self;
     // Once there is time for both, two senders make up more of it than one.
-    const bool level_goes_first = leads || (!overloaded && !own->helps);
-    const bool twin_has_it = level_goes_first ? *standing.ahead_by > kLevel : standing.tick + kLevel >= tick;
+    const bool twin_has_it = !overloaded
+                                 ? *standing.ahead_by > (surge(copy) < kFarMore ? kNearlyLevel : kLevel)
+                             : leads ? *standing.ahead_by > kLevel
+                                     : standing.tick + kLevel >= tick;
     if (twin_has_it && now < standing.heard_at + kSilence) {
       waiting.emplace_back(!leads, -tick, &copy);
     } else {
@@ -99,9 +116,20 @@ Nanos Precedence::poll(std::span<const Copy> copies, Tick paced_limit, Nanos now
   for (std::uint32_t turn = 0; const auto& [follows, behind, copy] : waiting)
     standings_[copy->module].turn = skips(*copy, surge_of_first, now) ? kSkips : ++turn;
 
+  if (view_.running() && now >= next_trace_) trace(copies, paced_limit, now);
   if (any_asks && now >= next_asking_) next_asking_ = now + kAskingGap * kTickLength;
   for (const auto& [node, asks] : std::exchange(to_tell_, {})) tell(node, copies, asks, now);
   return any_asks ? next_asking_ : kNever;
+}
+
+void Precedence::trace(std::span<const Copy> copies, Tick paced_limit, Nanos now) {
+  const auto is_late = [&](const Copy& copy) { return paced_limit - copy.tick > 2 * kAskingGap; };
+  if (!spdlog::should_log(spdlog::level::debug) || std::ranges::none_of(copies, is_late)) return;
+  next_trace_ = now + 20 * kMillisecond;
+  std::string line;
+  for (const auto& [module, tick, tick_cost] : copies)
+    line += fmt::format(" {}:{}/{}/{}", module, tick, turn(module), tick_cost / kMicrosecond);
+  spdlog::debug("gate {}, module:tick/turn/us{}", paced_limit, line);
 }
 
 void Precedence::tell(NodeId node, std::span<const Copy> copies, bool asks, Nanos now) {

@@ -47,7 +47,9 @@ class Precedence {
   };
 
   double surge(const Copy& copy) const;
+  double load(std::span<const Copy> copies) const;
   bool skips(const Copy& copy, double surge_of_first, Nanos now);
+  void trace(std::span<const Copy> copies, Tick paced_limit, Nanos now);
   void tell(NodeId node, std::span<const Copy> copies, bool asks, Nanos now);
 
   TickContext& context_;
@@ -57,6 +59,7 @@ class Precedence {
   std::int64_t placement_version_ = -1;
   std::map<NodeId, bool> to_tell_;  // and whether to ask in return
   Nanos next_asking_ = INT64_MIN;
+  Nanos next_trace_ = INT64_MIN;
 };
 
 }  // namespace myelin

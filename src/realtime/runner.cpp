@@ -1,9 +1,12 @@
 #include "realtime/runner.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 #include <utility>
 
+#include "protocol/leads.h"
 #include "realtime/precedence.h"
 
 namespace myelin {
@@ -12,11 +15,15 @@ Runner::~Runner() {
   if (pipeline_) pipeline_->halt();
 }
 
-void Runner::open(std::shared_ptr<const SynapseLists> lists) {
+void Runner::make_stepper(std::shared_ptr<const SynapseLists> lists) {
+  const Placement& placement = *view_.placement;
+  // A reserve cannot know what else it will compute, so it goes by a holder.
+  const NodeId node =
+      placement.find(module_, context_.self) != nullptr ? context_.self : placement.staying(module_)[0];
   const std::vector<double>& work = context_.run->plan.work;
   double all = 0;
   for (ModuleId module = 0; module < work.size(); ++module) {
-    const Holder* holder = view_.placement->find(module, context_.self);
+    const Holder* holder = placement.find(module, node);
     if (holder != nullptr && holder->computes) all += work[module];
   }
   stepper_ = std::make_shared<Stepper>(context_.run, module_, context_.run->nodes[context_.self].threads,
@@ -24,11 +31,23 @@ void Runner::open(std::shared_ptr<const SynapseLists> lists) {
   built_ = false;
 }
 
+void Runner::open(std::shared_ptr<const SynapseLists> lists) {
+  open_ = true;
+  if (!stepper_) make_stepper(std::move(lists));
+}
+
 void Runner::close() {
+  open_ = false;
   obey({});
-  free_aside(std::move(stepper_));
+  keep_built(kept_);
   inlets_.close(module_);
   listening_from_ = -1;
+}
+
+void Runner::keep_built(bool kept) {
+  kept_ = kept;
+  if (kept && !stepper_) make_stepper(nullptr);
+  if (!kept && !open_ && stepper_) free_aside(std::move(stepper_));
 }
 
 // Freeing an engine can take many ticks.
@@ -69,16 +88,32 @@ Nanos Runner::poll(Tick paced_limit, std::uint32_t turn, Nanos now) {
       context_.actuated[actuator].close();
   }
   if (pipeline_) return steer(paced_limit, turn, now);
-  if (busy_ || !orders_.output) return kNever;
+  if (busy_ || !stepper_) return kNever;
   if (!std::exchange(built_, true)) {
-    // Building can take seconds, and must not hold back the modules that keep time.
-    submit(has_twin() && view_.phase == Phase::kRunning ? kAside : 0, &Stepper::build, [] {});
+    build();
   } else if (!pages_.empty() && !view_.over()) {
     absorb_page();
-  } else if (orders_.checkpoint && orders_.logged_end >= 0 && !view_.over()) {
+  } else if (orders_.checkpoint && orders_.logged_end >= 0 && !view_.over() && !awaits_fresh_checkpoint()) {
     load();
   }
   return kNever;
+}
+
+void Runner::build() {
+  const auto note = [this] { spdlog::debug("module {} is built", module_); };
+  // Building can take seconds, and must not hold back the modules that keep time.
+  if (open_) return submit(has_twin() && view_.phase == Phase::kRunning ? kAside : 0, &Stepper::build, note);
+  const auto on_one_thread = [](Stepper& stepper, Parallel& /*parallel*/) {
+    Serial serial;
+    stepper.build(serial);
+  };
+  submit(kAside, on_one_thread, note);
+}
+
+// Recomputing from an old one would only take a helper's time from the modules that it leads already.
+bool Runner::awaits_fresh_checkpoint() const {
+  const Holder* own = view_.placement->find(module_, context_.self);
+  return own != nullptr && own->helps && orders_.checkpoint->tick + kFreshTicks < view_.saved;
 }
 
 bool Runner::has_twin() const {
@@ -102,6 +137,8 @@ void Runner::submit(std::int64_t rank, std::function<void(Stepper&, Parallel&)> 
 
 // The copy answers with new orders.
 void Runner::fail(const std::string& failure) {
+  // One that could not be built ahead of a call is built again when it is loaded.
+  if (!orders_.output) return;
   context_.host->post_back(std::bind_front(&RunnerOutput::report_failure, orders_.output, failure));
   halting_ = pipeline_ != nullptr;
   orders_.checkpoint.reset();
@@ -124,6 +161,7 @@ void Runner::absorb_page() {
 }
 
 void Runner::load() {
+  spdlog::debug("module {} loads its checkpoint of tick {}", module_, orders_.checkpoint->tick);
   submit((has_twin() ? kMaxTick : 0) + orders_.checkpoint->tick,
          [checkpoint = orders_.checkpoint, recent = std::exchange(orders_.recent, {})](Stepper& stepper,
                                                                                        Parallel& parallel) {
@@ -164,6 +202,7 @@ Nanos Runner::steer(Tick paced_limit, std::uint32_t turn, Nanos now) {
   const Tick limit = std::max(std::min(paced_limit, orders_.room_until), orders_.logged_end);
   set(pipeline.limit, active && turn != Precedence::kSkips ? std::min(limit, orders_.pages_room_until) : 0);
   set(pipeline.turn, turn);
+  if (orders_.output->follows != (turn > 0)) orders_.output->follows = turn > 0;
   set(pipeline.needed_from, turn > 0 ? kMaxTick : has_twin() ? orders_.logged_end : 0);
   set(pipeline.stepped, active ? view_.stepped : 0);
   if (std::exchange(orders_.wants_checkpoint, false)) pipeline.wants_checkpoint = true;

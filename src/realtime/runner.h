@@ -24,6 +24,8 @@ class Runner {
   void open(std::shared_ptr<const SynapseLists> lists);
   void obey(RunnerOrders orders);
   void close();
+  // Whether it has its engine while it is closed. Not for a module with synapse lists.
+  void keep_built(bool kept);
   // Whether it is closed, and no thread works for it any more.
   bool spent() const { return !stepper_ && !pipeline_ && !busy_; }
 
@@ -32,7 +34,10 @@ class Runner {
   const std::shared_ptr<Pipeline>& pipeline() const { return pipeline_; }
 
  private:
+  void make_stepper(std::shared_ptr<const SynapseLists> lists);
+  void build();
   bool has_twin() const;
+  bool awaits_fresh_checkpoint() const;
   void submit(std::int64_t rank, std::function<void(Stepper&, Parallel&)> work, std::function<void()> done);
   void fail(const std::string& failure);
   void free_aside(std::shared_ptr<Stepper> stepper);
@@ -48,9 +53,11 @@ class Runner {
   Inlets& inlets_;
   Outlets& outlets_;
   const ModuleId module_;
-  std::shared_ptr<Stepper> stepper_;  // null once it is closed
-  bool built_ = false;                // or being built
-  bool busy_ = false;                 // with a long job
+  std::shared_ptr<Stepper> stepper_;  // null while it is closed, unless it is kept
+  bool open_ = false;
+  bool kept_ = false;
+  bool built_ = false;  // or being built
+  bool busy_ = false;   // with a long job
   std::shared_ptr<Pipeline> pipeline_;
   bool halting_ = false;
 

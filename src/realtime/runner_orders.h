@@ -14,7 +14,9 @@ struct RunnerOutput {
   // Set by the runner.
   std::atomic<Tick> tick = -1;  // the next to compute
   std::atomic<FeedId> waiting_for = kNoFeed;
-  std::atomic<Nanos> tick_cost = 0;  // of all its threads, of late
+  std::atomic<Nanos> tick_cost = 0;            // of all its threads, of late
+  std::atomic<std::uint64_t> tick_events = 0;  // in the same ticks
+  std::atomic<bool> follows = false;
 
   // Used on the node's thread only.
   void report_failure(const std::string& failure) const {

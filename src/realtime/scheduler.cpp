@@ -31,9 +31,17 @@ void Scheduler::follow(RunView view) {
   if (moved) outlets_.follow_placement();
 }
 
+Runner& Scheduler::runner_of(ModuleId module) {
+  return runners_.try_emplace(module, *context_, agenda_.view, inlets_, outlets_, module).first->second;
+}
+
 void Scheduler::open(ModuleId module, std::shared_ptr<const SynapseLists> lists) {
-  runners_.try_emplace(module, *context_, agenda_.view, inlets_, outlets_, module)
-      .first->second.open(std::move(lists));
+  runner_of(module).open(std::move(lists));
+}
+
+void Scheduler::keep_built(const std::vector<ModuleId>& modules) {
+  for (const ModuleId module : modules) runner_of(module);
+  for (auto& [module, runner] : runners_) runner.keep_built(std::ranges::count(modules, module) > 0);
 }
 
 void Scheduler::add_samples(std::uint32_t sensor, const Raster& sealed, Tick oldest) {

@@ -15,6 +15,8 @@ class Scheduler final : public TickActor {
   // The node's thread posts these.
   void follow(RunView view);
   void open(ModuleId module, std::shared_ptr<const SynapseLists> lists);
+  // These modules are built ahead of any call to compute them, and stay built after it.
+  void keep_built(const std::vector<ModuleId>& modules);
   void order(ModuleId module, RunnerOrders orders) { runners_.at(module).obey(std::move(orders)); }
   void close(ModuleId module) { runners_.at(module).close(); }
   // The ticks that the input log has sealed since the last call. Those before `oldest` may be forgotten.
@@ -31,6 +33,7 @@ class Scheduler final : public TickActor {
   Nanos poll() override;
 
  private:
+  Runner& runner_of(ModuleId module);
   void read_clock();
   Tick ticks_at_a_time() const;
   Nanos poll_runners(Tick limit);

@@ -23,6 +23,8 @@ class Stepper {
   Tick tick() const { return engine_->tick(); }
 
   double share() const { return share_; }
+  // The synaptic events of each tick of the open block.
+  std::span<const std::uint64_t> events() const { return open_.synaptic_events; }
   Engine& engine() { return *engine_; }
   // Runs `work`, and says why the module cannot go on, if it cannot.
   static std::string failure_of(const std::function<void()>& work);

@@ -32,6 +32,7 @@ void Timekeeper::finished(Tick from, Tick to, const Times& times, const RunView&
   const Tick ticks = to - from;
   tasks_ = std::min(tasks_ + 1, kRecentTasks);
   cost_.store(cost() + (times.thread_time / ticks - cost()) / tasks_, std::memory_order_relaxed);
+  events_ += (static_cast<double>(times.events) / static_cast<double>(ticks) - events_) / tasks_;
   context_.figures.waking.add(times.began - times.ready);
   context_.figures.computing.add(now - std::max(times.began, last_end_), ticks);
   context_.figures.thread_time.add(times.thread_time, ticks);

@@ -13,6 +13,7 @@ class Timekeeper {
     Nanos ready = 0;              // when the tick could begin
     Nanos began = 0;
     std::atomic<Nanos> thread_time = 0;  // of all that worked on it
+    std::uint64_t events = 0;
   };
 
   Timekeeper(TickContext& context, ModuleId module);
@@ -23,10 +24,13 @@ class Timekeeper {
   void stamp(Block& block) const;
   // The thread time that a tick has lately taken. From any thread.
   Nanos cost() const { return cost_.load(std::memory_order_relaxed); }
+  // The synaptic events of such a tick.
+  std::uint64_t events() const { return static_cast<std::uint64_t>(events_); }
 
  private:
   TickContext& context_;
   std::atomic<Nanos> cost_;
+  double events_ = 0;
   Nanos last_end_ = INT64_MIN;
   int tasks_ = 0;  // in that average: the plan's cost counts only until the first
   Nanos stalled_;  // the node's total by then

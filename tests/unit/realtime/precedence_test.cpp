@@ -91,7 +91,7 @@ TEST_F(PrecedenceTest, ACopyThatIsLeftInABurstWaitsForACheckpointButNotForEver) 
     twin_is_at(200);
     precedence.poll(copies, 900, now);
     EXPECT_EQ(precedence.turn(kEye), skips ? Precedence::kSkips : 1);
-    now += 300 * kMillisecond;
+    now += 1100 * kMillisecond;
   }
 }
 
