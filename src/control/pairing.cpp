@@ -106,7 +106,8 @@ void follow_sign(const msg::Sign& sign, const std::vector<ModuleId>& modules, Ti
               .base = std::min(status.base, saved),
               .durable = sign.durable,
               .held = sign.durable,
-              .tick_cost = status.tick_cost};
+              .tick_cost = status.tick_cost,
+              .tick_events = status.tick_events};
   }
 }
 

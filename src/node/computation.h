@@ -30,6 +30,8 @@ class Computation {
   bool live() const { return tick() >= log_.tail(module_).end(); }
   FeedId waiting_for() const { return output_->waiting_for; }
   Nanos tick_cost() const { return output_->tick_cost; }
+  std::uint64_t tick_events() const { return output_->tick_events; }
+  bool follows() const { return output_->follows; }
 
  private:
   void offer_tail(RunnerOrders& orders);

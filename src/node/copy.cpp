@@ -6,6 +6,8 @@
 #include <utility>
 
 #include "node/block_summaries.h"
+#include "node/skipping.h"
+#include "protocol/leads.h"
 
 namespace myelin {
 namespace {
@@ -14,24 +16,6 @@ constexpr Tick kMostRecomputed = 512;
 constexpr Tick kUsualSavingLag = 4 * kBlockTicks;
 // For the time-out, and for a substitute to build its module and catch up.
 constexpr Nanos kYouth = 3 * kSecond;
-
-// The last tick of the blocks since `from` whose computing made the run notably later, once that is over.
-std::optional<Tick> end_of_burst(const Tail& tail, Tick from) {
-  constexpr Nanos kNotableLoss = kBlockTicks * kTickLength;
-  Nanos lost = 0;
-  Tick end = 0;
-  for (; from < tail.end(); from = round_down(from, kBlockTicks) + kBlockTicks) {
-    const Block& block = *tail.block_at(from);
-    if (block.holdups.empty()) continue;
-    Nanos loss = 0;
-    for (const std::int32_t us : std::span(block.holdups.compute_us).subspan(from - block.from))
-      loss += us * kMicrosecond - kTickLength;
-    if (loss < kNotableLoss / 4) continue;
-    lost += loss;
-    end = block.to();
-  }
-  return lost > kNotableLoss && end < tail.end() ? std::optional(end - 1) : std::nullopt;
-}
 
 }  // namespace
 
@@ -206,8 +190,11 @@ void Copy::watch_pace(Tick paced_limit) {
 std::optional<Tick> Copy::worth_skipping() const {
   const Tick from = std::max(computation_->bound_for(), tail().checkpoints().back()->tick);
   const auto leader = context_.placement.leaders.find(module_);
-  if (leader != context_.placement.leaders.end() && leader->second == context_.self)
-    return from + kBlockTicks / 2;
+  if (leader != context_.placement.leaders.end() && leader->second == context_.self) {
+    // Its twin has gone on while the last one was under way, and a second would come no sooner.
+    const Tick margin = context_.now < given_checkpoint_at_ + kSecond / 4 ? 2 * kBlockTicks : kBlockTicks / 4;
+    return std::max(from + margin, context_.progress.saved - kFreshTicks / 2);
+  }
   return end_of_burst(tail(), std::max(from, tail().end() - kMostRecomputed));
 }
 
@@ -305,7 +292,9 @@ msg::CopyReport Copy::report(std::size_t most_blocks) const {
                           .held = tail().reach(),
                           .lists_lacking = files_lacking(),
                           .tick_cost = computation_ ? computation_->tick_cost() : 0,
-                          .unread = log_.awaits_unread()}};
+                          .unread = log_.awaits_unread(),
+                          .tick_events = computation_ ? computation_->tick_events() : 0,
+                          .follows = computation_ && computation_->follows()}};
   if (log_.error().empty() && !confirmation_.wrong() && files_lacking() == 0) {
     report.blocks =
         summarize_unsaved(context_, tail(), report.status.durable, confirmation_.rhythm(), most_blocks);

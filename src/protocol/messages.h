@@ -58,10 +58,12 @@ struct CopyStatus {
   // Pieces of the module's synapse lists, and pages of its base. While it lacks any, it can rebuild no state
   // at all.
   std::uint32_t lists_lacking = 0;
-  Nanos tick_cost = 0;  // of all the threads that compute it, in the last few ticks
-  bool unread = false;  // its disk may have more, in a file that it has not been able to read yet
+  Nanos tick_cost = 0;            // of all the threads that compute it, in the last few ticks
+  bool unread = false;            // its disk may have more, in a file that it has not been able to read yet
+  std::uint64_t tick_events = 0;  // in the ticks that `tick_cost` is of
+  bool follows = false;           // it gives way to the node's other copies, since its twin goes first
   MYELIN_FIELDS(module, computed, live, waiting_for, base, durable, gap_from, gap_to, held, lists_lacking,
-                tick_cost, unread)
+                tick_cost, unread, tick_events, follows)
 };
 
 struct NodeHealth {
