@@ -12,6 +12,7 @@ constexpr Tick kPeriodTicks = 1024;
 // A burst shows in two periods at most. Coming back costs a checkpoint, or all of a module's pages.
 constexpr std::size_t kPeriodsToStore = 3;
 constexpr std::size_t kPeriodsToReturn = 8;
+constexpr Tick kMostLateTicks = 2 * kBlockTicks;  // in a period, as one stall of a machine leaves them
 constexpr double kLoadWithRoom = 0.8 * kFullLoad;
 
 }  // namespace
@@ -29,6 +30,7 @@ bool SecondCopies::measure() {
     double& mean = open_.load_of_thread[node];
     mean += weight * (now.slowness[node] / context_.run->nodes[node].threads - mean);
   }
+  if (context_.progress.lateness_us > 0) open_.late_ticks += ticks;
   if (open_.ticks < kPeriodTicks) return false;
   periods_.push_front(std::exchange(open_, {}));
   if (periods_.size() > kPeriodsToReturn) periods_.pop_back();
@@ -44,6 +46,13 @@ SecondCopies::Period SecondCopies::extremes(std::size_t count, bool most) const 
     }
   }
   return extreme;
+}
+
+// A copy that returns takes its twin's wire and its node's threads, which a late run needs to catch up.
+bool SecondCopies::has_been_on_time() const {
+  return periods_.size() == kPeriodsToReturn && context_.progress.lateness_us <= 0 &&
+         std::ranges::all_of(periods_,
+                             [](const Period& period) { return period.late_ticks <= kMostLateTicks; });
 }
 
 void SecondCopies::compute_where_there_is_room(Placement& placement) const {
@@ -67,7 +76,7 @@ Rebalancing SecondCopies::review() {
   const Blueprint& run = *context_.run;
   if (!run.options.auto_copies || !run.options.paced || !context_.running() || !measure()) return {};
   Placement next = context_.placement;
-  if (periods_.size() == kPeriodsToReturn) compute_where_there_is_room(next);
+  if (has_been_on_time()) compute_where_there_is_room(next);
   if (periods_.size() >= kPeriodsToStore) {
     const Period least = extremes(kPeriodsToStore, false);
     store_where_full(run, least.work, least.load_of_thread, next);

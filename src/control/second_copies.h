@@ -21,12 +21,14 @@ class SecondCopies {
     std::vector<double> work;            // by module
     std::vector<double> load_of_thread;  // by node
     Tick ticks = 0;
+    Tick late_ticks = 0;
   };
 
   // Says whether a period has ended.
   bool measure();
   // The least or the most of each figure in so many of the last periods.
   Period extremes(std::size_t count, bool most) const;
+  bool has_been_on_time() const;
   void compute_where_there_is_room(Placement& placement) const;
 
   const RunContext& context_;

@@ -139,6 +139,15 @@ TEST_F(AutomaticCopiesTest, SecondCopiesStoreWhileTheMachinesAreFullAndComputeAg
   EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
 }
 
+TEST_F(AutomaticCopiesTest, NoCopyComputesAgainWhileTheRunIsLate) {
+  fill_both_machines();
+  work = {0.2, 0.2};
+  context.progress.lateness_us = 500'000;
+  EXPECT_THAT(play(20 * kSecond), IsEmpty());
+  context.progress.lateness_us = -7000;
+  EXPECT_THAT(play(20 * kSecond), ElementsAre(HasSubstr("again"), HasSubstr("again")));
+}
+
 TEST_F(AutomaticCopiesTest, ABurstStopsNoCopy) {
   for (int round = 0; round < 5; ++round) {
     work = {4, 4};
