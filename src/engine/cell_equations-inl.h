@@ -90,7 +90,11 @@ HWY_INLINE Mask leak_and_settle(Neurons& n, Floats synaptic, const Terms& term) 
     n.v = hn::IfThenElse(held, counted_down(n.v, term(Term::kReset)), next);
     return crosses;
   }
-  return settle(n, short_of_threshold(n.v, next, injected + synaptic, term), term);
+  const Floats drive = injected + synaptic;
+  // Hardly any crossing is from rounding.
+  if (HWY_LIKELY(hn::AllFalse(kFloat, hn::And(crosses, drive <= term(Term::kRheobase)))))
+    return settle(n, next, term);
+  return settle(n, short_of_threshold(n.v, next, drive, term), term);
 }
 
 struct Exponential {

@@ -8,6 +8,7 @@
 #include <hwy/foreach_target.h>
 
 #include "engine/cell_calm-inl.h"
+#include "engine/marks-inl.h"
 #include "engine/state_prefetch.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -40,20 +41,19 @@ class Cells {
   }
   template <class Read>
   HWY_INLINE Neurons load(const Read& read) const {
-    const auto state = [&](const float* array) MYELIN_INLINE { return read(Column{array, 0, UINT32_MAX}); };
-    const Floats v = state(v_);
+    const Floats v = read(v_);
     return {v,
-            state(excitation_),
-            state(inhibition_),
-            kAdapts ? state(adaptation_) : splat(0),
+            read(excitation_),
+            read(inhibition_),
+            kAdapts ? read(adaptation_) : splat(0),
             read(currents_),
             hn::IfThenElse(is_held(v), terms(read)(Term::kReset), v),
             hn::FirstN(kFloat, 0),
             splat(0),
-            kHasAlpha<Equations> ? state(alpha_excitation_) : splat(0),
-            kHasAlpha<Equations> ? state(alpha_inhibition_) : splat(0)};
+            kHasAlpha<Equations> ? read(alpha_excitation_) : splat(0),
+            kHasAlpha<Equations> ? read(alpha_inhibition_) : splat(0)};
   }
-  HWY_INLINE void prefetch_ahead(std::uint32_t slot) const {
+  HWY_INLINE void prefetch_ahead(std::size_t slot) const {
     ahead_(v_ + slot);
     ahead_(excitation_ + slot);
     ahead_(inhibition_ + slot);
@@ -62,7 +62,7 @@ class Cells {
       ahead_(alpha_excitation_ + slot);
       ahead_(alpha_inhibition_ + slot);
     }
-    if (currents_.mask != 0) ahead_(currents_.at(slot));
+    ahead_(currents_.at(slot));
   }
   template <class Write>
   HWY_INLINE void store(const Neurons& n, const Write& write) const {
@@ -76,7 +76,7 @@ class Cells {
     }
   }
   template <class Lanes>
-  HWY_INLINE void store(const Neurons& n, std::uint32_t slot, const Lanes& lanes) const {
+  HWY_INLINE void store(const Neurons& n, std::size_t slot, const Lanes& lanes) const {
     store(n, [&](Floats values, float* array) MYELIN_INLINE { lanes.store(values, array + slot); });
   }
 
@@ -97,12 +97,14 @@ class Cells {
 };
 
 struct Adjacent {
-  std::uint32_t slot;
+  std::size_t slot;
+  HWY_INLINE Floats operator()(const float* array) const { return hn::Load(kFloat, array + slot); }
   HWY_INLINE Floats operator()(const Column& column) const { return hn::Load(kFloat, column.at(slot)); }
 };
 
 struct Scattered {
   Ints slots;
+  HWY_INLINE Floats operator()(const float* array) const { return hn::GatherIndex(kFloat, array, slots); }
   HWY_INLINE Floats operator()(const Column& column) const {
     if (column.mask == 0) return splat(*column.values);
     return hn::GatherIndex(kFloat, column.values, slots - hn::Set(kInt, column.origin));
@@ -169,24 +171,28 @@ HWY_NOINLINE std::uint32_t* advance_calm(const CellGroup& group, NeuronRange slo
                                          CellState& state, std::uint32_t* list) {
   Cells<Equations, kVaries> cells(group, currents, state);
   Drift drifts[kTileVectors];
-  for (std::uint32_t first = slots.first / kWidth * kWidth; first < slots.last;
+  Marks::Room room;
+  Marks restless(slots, room);
+  for (std::uint32_t first = slots.first / kLanes * kLanes; first < slots.last;
        first += kTileVectors * kWidth) {
     const NeuronRange tile = overlap(slots, {first, first + kTileVectors * kWidth});
-    for (std::uint32_t slot = first; slot < tile.last; slot += kWidth)
-      find_drift<Equations>(cells.load(Adjacent{slot}), cells.terms(Adjacent{slot}),
-                            drifts[(slot - first) / kWidth]);
-    for (std::uint32_t slot = first; std::is_same_v<Equations, Adaptive> && slot < tile.last; slot += kWidth)
-      find_growth(cells.terms(Adjacent{slot}), drifts[(slot - first) / kWidth]);
-    for_each_vector(tile, [&](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
+    const std::size_t begin = round_down(tile.first, kWidth);
+    Drift* drift = drifts;
+    for (std::size_t slot = begin; slot < tile.last; slot += kWidth)
+      find_drift<Equations>(cells.load(Adjacent{slot}), cells.terms(Adjacent{slot}), *drift++);
+    drift = drifts;
+    for (std::size_t slot = begin; std::is_same_v<Equations, Adaptive> && slot < tile.last; slot += kWidth)
+      find_growth(cells.terms(Adjacent{slot}), *drift++);
+    drift = drifts;
+    for_each_vector_by_lines(tile, [&](std::size_t slot, const auto& lanes) MYELIN_INLINE {
       Neurons n = cells.load(Adjacent{slot});
-      cells.prefetch_ahead(slot);
-      const Mask calm =
-          step_calm(Equations(), n, drifts[(slot - first) / kWidth], cells.terms(Adjacent{slot}));
+      if (lanes.kPrefetches) cells.prefetch_ahead(slot);
+      const Mask calm = step_calm(Equations(), n, *drift++, cells.terms(Adjacent{slot}));
       cells.store(n, slot, Partial{lanes.within(calm)});
-      list = append_lanes(lanes.within(hn::Not(calm)), slot, list);
+      restless.add(lanes.within(hn::Not(calm)));
     });
   }
-  return list;
+  return restless.list(0, list);
 }
 
 template <class Equations, bool kVaries>
@@ -198,16 +204,21 @@ HWY_NOINLINE NeuronId* advance_range(const CellGroup& group, NeuronRange slots, 
   } else {
     Cells<Equations, kVaries> cells(group, currents, state);
     const NeuronId slot_to_neuron = group.first_neuron - group.slots.first;
-    for_each_vector(slots, [&](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
+    constexpr bool kSeldom = requires { requires Equations::kFiresSeldom; };
+    Marks::Room room;
+    Marks marks(slots, room);
+    for_each_vector_by_lines(slots, [&](std::size_t slot, const auto& lanes) MYELIN_INLINE {
       Neurons n = cells.load(Adjacent{slot});
-      cells.prefetch_ahead(slot);
+      if (lanes.kPrefetches) cells.prefetch_ahead(slot);
       const Mask spikes = lanes.within(Equations::finish(n, cells.terms(Adjacent{slot})));
       cells.store(n, slot, lanes);
-      constexpr bool kSeldom = requires { requires Equations::kFiresSeldom; };
-      fired = kSeldom ? append_fired(spikes, slot + slot_to_neuron, fired)
-                      : append_lanes(spikes, slot + slot_to_neuron, fired);
+      if constexpr (kSeldom) {
+        fired = append_fired(spikes, slot + slot_to_neuron, fired);
+      } else {
+        marks.add(spikes);
+      }
     });
-    return fired;
+    return kSeldom ? fired : marks.list(slot_to_neuron, fired);
   }
 }
 

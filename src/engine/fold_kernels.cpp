@@ -12,9 +12,13 @@ namespace myelin::engine::HWY_NAMESPACE {
 
 // Zero in the other lanes.
 template <bool kClears, class Lanes>
-HWY_INLINE Words read(SumsView from, std::uint32_t slot, const Lanes& lanes) {
+HWY_INLINE Words read(SumsView from, std::size_t slot, const Lanes& lanes) {
   std::uint32_t* place = from.sums + (slot - from.origin);
   const Words words = hn::Load(kWord, place);
+  if constexpr (std::is_base_of_v<Whole, Lanes>) {
+    if constexpr (kClears) hn::Store(hn::Zero(kWord), kWord, place);
+    return words;
+  }
   const auto mask = hn::RebindMask(kWord, lanes.mask());
   if constexpr (kClears) hn::Store(hn::IfThenZeroElse(mask, words), kWord, place);
   return hn::IfThenElseZero(mask, words);
@@ -48,8 +52,8 @@ void join(NeuronRange slots, SumsView from, SumsView to, std::vector<std::uint32
 template <bool kClears>
 HWY_NOINLINE void add_floats(NeuronRange slots, SumsView from, float unit, float* inputs) {
   StatePrefetch ahead;
-  for_each_vector(slots, [=](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
-    ahead(inputs + slot);
+  for_each_vector_by_lines(slots, [=](std::size_t slot, const auto& lanes) MYELIN_INLINE {
+    if (lanes.kPrefetches) ahead(inputs + slot);
     const Floats sums = as_floats(read<kClears>(from, slot, lanes));
     lanes.store(hn::Load(kFloat, inputs + slot) + sums * splat(unit), inputs + slot);
   });

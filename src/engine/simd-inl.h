@@ -94,6 +94,7 @@ HWY_INLINE Words look_up(const std::uint32_t* table, Words index) {
 
 // Which lanes of a vector lie within a range of neurons: all of them,
 struct Whole {
+  static constexpr bool kPrefetches = true;
   static Mask mask() { return hn::FirstN(kFloat, kWidth); }
   static Mask within(Mask mask) { return mask; }
   static void store(Floats values, float* to) { hn::Store(values, kFloat, to); }
@@ -101,6 +102,7 @@ struct Whole {
 
 // or, at its ends, some.
 struct Partial {
+  static constexpr bool kPrefetches = false;
   Mask lanes;
   Mask mask() const { return lanes; }
   Mask within(Mask mask) const { return hn::And(mask, lanes); }
@@ -122,6 +124,39 @@ HWY_INLINE void for_each_vector(NeuronRange range, const Body& body) {
     body(at, Partial{hn::AndNot(before, hn::FirstN(kFloat, std::min(range.last - at, kWidth)))});
     at += kWidth;
   }
+}
+
+// A vector that is not the first of its cache line.
+struct WholeInLine : Whole {
+  static constexpr bool kPrefetches = false;
+};
+
+// The same for a short body, which is repeated for a whole cache line so that the loop and its prefetches
+// cost less.
+template <class Body>
+HWY_INLINE void for_each_vector_by_lines(NeuronRange range, const Body& body) {
+  std::size_t at = range.first / kWidth * std::size_t{kWidth};
+  const std::size_t end_of_lines = range.last / kLanes * std::size_t{kLanes};
+  while (at < range.last) {
+    if (at >= range.first && at % kLanes == 0 && at < end_of_lines) {
+      do {
+        body(at, Whole{});
+        for (std::size_t lane = kWidth; lane < kLanes; lane += kWidth) body(at + lane, WholeInLine{});
+      } while ((at += kLanes) < end_of_lines);
+      continue;
+    }
+    const Mask before = hn::FirstN(kFloat, range.first - std::min<std::size_t>(at, range.first));
+    body(at, Partial{hn::AndNot(before, hn::FirstN(kFloat, std::min<std::size_t>(range.last - at, kWidth)))});
+    at += kWidth;
+  }
+}
+
+// One for each lane, of up to 32.
+template <class Tag>
+HWY_INLINE std::uint32_t bits_of(Tag tag, hn::Mask<Tag> lanes) {
+  std::uint64_t bits = 0;
+  hn::StoreMaskBits(tag, lanes, reinterpret_cast<std::uint8_t*>(&bits));
+  return bits;
 }
 
 // The numbers of the marked lanes, and then any others.
