@@ -76,41 +76,39 @@ inline HWY_NOINLINE std::size_t fill_shuffled(const Subrows& subrows, Cursor& cu
   static_assert(Shuffle::kPlacesAtOnce <= kPiece);
   const Bundle& bundle = subrows.bundle;
   const std::uint32_t width = bundle.slots_of_strip(subrows.strip).size();
-  const auto usual_of = [&](std::uint32_t trials) {
-    const double mean = trials * bundle.shuffle.probability / bundle.rows_per_source;
-    return mean < 96 ? usual_size(mean) : 0;
-  };
-  const std::uint32_t usual_places = usual_of(1U << Shuffle::bits_for(width));
-  const std::uint32_t usual_words = usual_of(width);
+  const Deck& deck = bundle.shuffle.decks[subrows.strip];
+  const double mean = deck.prime * bundle.shuffle.probability / bundle.rows_per_source;
+  // The rows will read most of it, and would wait for a line at a time.
+  if (cursor.index == 0 && (mean + kCacheLine) * subrows.rows.size() > deck.size)
+    prefetch(deck.cards, deck.size + bundle.usual_subrow);
+  const std::uint32_t usual = mean < 48 ? usual_size(mean) : 0;
   const bool needs_words = bundle.is_queued() || bundle.weights.are_drawn();
   RedrawnSupply supply(subrows);
-  Permuter permuter(width);
-  std::array<std::uint32_t, kKeysAtOnce> found;
-  Permuter::Keys keys;
+  Permuter permuter(deck);
+  RowKeys keys;
   const std::uint32_t rows = subrows.rows.size();
   std::uint32_t done = cursor.done;
   std::size_t filled = 0;
+  const auto finish = [&](Cursor next) {
+    cursor = next;
+    return deck.prime == width ? filled : drop_padding(batch, filled, width);
+  };
   for (std::uint32_t first = cursor.index; first < rows; first += kKeysAtOnce) {
-    const std::size_t count =
-        permuter.draw_keys(subrows, {first, std::min(first + kKeysAtOnce, rows)}, found.data(), keys);
-    for (std::size_t each = 0; each < count; ++each, done = 0) {
-      const NeuronRange places = bundle.shuffle.places(supply.size(found[each]));
-      for (; done < places.size(); done += Shuffle::kPlacesAtOnce) {
-        if (filled >= kBatch) {
-          cursor = {found[each], done};
-          return filled;
-        }
-        const NeuronRange piece = {places.first + done,
-                                   std::min(places.first + done + Shuffle::kPlacesAtOnce, places.last)};
-        std::uint16_t* const targets = batch.targets + filled;
-        const std::uint32_t size = permuter.append(keys, each, piece, usual_places, targets) - targets;
-        if (needs_words) supply.write(found[each], done, size, std::max(size, usual_words), batch, filled);
+    draw_keys(subrows, {first, std::min(first + kKeysAtOnce, rows)}, keys);
+    for (std::size_t each = 0; each < keys.count; ++each, done = 0) {
+      const std::uint32_t index = keys.indices[each];
+      const NeuronRange places = bundle.shuffle.places(supply.size(index));
+      do {
+        if (HWY_UNLIKELY(filled >= kBatch)) return finish({index, done});
+        const std::uint32_t size = std::min(places.size() - done, Shuffle::kPlacesAtOnce);
+        permuter.write(keys.quads[each], places.first + done, std::max(size, usual), batch.targets + filled);
+        if (needs_words)
+          supply.write(index, done, size, round_up(std::max(size, usual), kLanes), batch, filled);
         filled += size;
-      }
+      } while ((done += Shuffle::kPlacesAtOnce) < places.size());
     }
   }
-  cursor = {rows};
-  return filled;
+  return finish({rows});
 }
 
 // Makes the targets of a converging bundle into places in its sums. A word's high half draws the wait.

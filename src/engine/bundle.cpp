@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::uint32_t kWidestStrip = 65'536;          // so that a stored target takes two bytes
 constexpr std::uint32_t kWidestRedrawnStrip = 262'144;  // so that the sums fit the second-level cache
+constexpr std::uint32_t kNarrowestShuffle = 512;        // so that its padding is rare
 constexpr double kWorthwhileSubrow = 16;   // below this, finding a subrow costs more than the cache saves
 constexpr double kWorthwhileShuffle = 48;  // the same, where each subrow also has keys to draw
 constexpr double kLongSubrow = 96;         // from here on, halves of it cost about as much
@@ -29,6 +30,7 @@ bool has_few_targets(const Bundle& bundle) { return bundle.sources.size() / 8 >=
 // Widens the strips until subrows are worth finding, if they can be. Returns a subrow's mean size.
 double choose_strips(Bundle& bundle, const SlotLayout& layout, double degree,
                      std::uint32_t widest = kWidestStrip) {
+  if (bundle.is_shuffled()) widest = Shuffle::kMostPlaces;
   bundle.strip_bands = 1;
   bundle.strip_width = layout.band_width();
   const auto subrow = [&] { return degree / bundle.rows_per_source * bundle.strip_share(); };
@@ -47,9 +49,9 @@ double choose_strips(Bundle& bundle, const SlotLayout& layout, double degree,
       bundle.converges || (bundle.is_shuffled() && has_few_targets(bundle) && layout.module().steps == 1 &&
                            bundle.targets.size() <= layout.band_width());
   const std::uint32_t narrowest =
-      std::max(layout.band_width() / kLanes, bundle.is_shuffled() ? Shuffle::kLeastPlaces / 2 : 0);
-  // Each strip is padded, so cutting a small group in two would double its places.
-  const bool is_small = bundle.is_shuffled() && bundle.targets.size() <= 2 * Shuffle::kLeastPlaces;
+      std::max(layout.band_width() / kLanes, bundle.is_shuffled() ? kNarrowestShuffle : 0);
+  // A small group may lie across an edge, and would then have one strip that is hardly worth finding.
+  const bool is_small = bundle.is_shuffled() && bundle.targets.size() <= 4 * kNarrowestShuffle;
   while (divides && !is_small && bundle.strip_width >= 2 * narrowest && subrow() >= kLongSubrow)
     bundle.strip_width /= 2;
   bundle.first_strip = bundle.targets.first / bundle.strip_width;

@@ -1,8 +1,12 @@
 #include "engine/shuffle.h"
 
+#include <bit>
 #include <map>
+#include <mutex>
 #include <numeric>
+#include <utility>
 
+#include "base/errors.h"
 #include "engine/bundle.h"
 
 namespace myelin::engine {
@@ -42,11 +46,22 @@ class BinomialDraw {
   std::array<std::uint32_t, 1U << (32 - kGuideShift)> guide_{};
 };
 
-std::vector<std::uint16_t> shuffled_deck(std::uint32_t bits) {
+std::uint32_t prime_from(std::uint32_t number) {
+  for (std::uint32_t divisor = 2; divisor * divisor <= number; ++divisor) {
+    if (number % divisor != 0) continue;
+    ++number;
+    divisor = 1;
+  }
+  return number;
+}
+
+std::vector<std::uint16_t> draw_cards(std::uint32_t prime, std::uint32_t count) {
+  std::vector<std::uint16_t> all(prime);
+  std::iota(all.begin(), all.end(), 0);
   std::vector<std::uint16_t> cards;
-  for_each_word(Key(Quad{}), bits, 1U << bits, [&](std::uint32_t word) {
-    cards.push_back(cards.size() << (16 - bits));
-    std::swap(cards.back(), cards[choose(word, cards.size())]);
+  for_each_word(Key(Quad{}), prime, count, [&](std::uint32_t word) {
+    cards.push_back(std::exchange(all[choose(word, all.size())], all.back()));
+    all.pop_back();
   });
   for (std::uint32_t card = 0; card < Shuffle::kPlacesAtOnce; ++card) cards.push_back(cards[card]);
   return cards;
@@ -54,14 +69,21 @@ std::vector<std::uint16_t> shuffled_deck(std::uint32_t bits) {
 
 }  // namespace
 
-const std::uint16_t* Shuffle::deck(std::uint32_t bits) {
+Deck Deck::of(std::uint32_t prime, std::uint32_t least) {
+  MYELIN_CHECK(prime <= Shuffle::kMostPlaces);
+  const std::uint32_t size = std::min(std::bit_ceil(std::max(least, Shuffle::kPlacesAtOnce)), prime);
+  // Each of Newton's steps doubles the bits that are right.
+  std::uint32_t inverse = prime;
+  for (int bits = 3; bits < 16; bits *= 2) inverse *= 2 - prime * inverse;
+
+  static std::mutex mutex;
   // Never freed, since compute threads may outlive main().
-  static const auto* const kDecks = [] {
-    auto* decks = new std::array<std::vector<std::uint16_t>, 17>;
-    for (std::uint32_t each = bits_for(1); each < decks->size(); ++each) (*decks)[each] = shuffled_deck(each);
-    return decks;
-  }();
-  return (*kDecks)[bits].data();
+  static auto* const kDrawn =
+      new std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<std::uint16_t>>;
+  const std::scoped_lock lock(mutex);
+  std::vector<std::uint16_t>& cards = (*kDrawn)[{prime, size}];
+  if (cards.empty()) cards = draw_cards(prime, size);
+  return {static_cast<std::uint16_t>(prime), static_cast<std::uint16_t>(inverse), size, cards.data()};
 }
 
 void deal_places(const Key& for_counts, const Key& for_delays, Bundle& bundle, Parallel& parallel) {
@@ -72,7 +94,10 @@ void deal_places(const Key& for_counts, const Key& for_delays, Bundle& bundle, P
   std::map<std::uint32_t, BinomialDraw> by_places;
   std::vector<const BinomialDraw*> draws(strips);
   for (std::uint32_t strip = 0; strip < strips; ++strip) {
-    const std::uint32_t places = 1U << Shuffle::bits_for(bundle.slots_of_strip(strip).size());
+    const std::uint32_t places =
+        prime_from(std::max(bundle.slots_of_strip(strip).size(), Shuffle::kLeastPlaces));
+    shuffle.decks.push_back(
+        Deck::of(places, static_cast<std::uint32_t>(sure_bound(places * shuffle.probability))));
     draws[strip] = &by_places.try_emplace(places, places, shuffle.probability).first->second;
   }
   const double most = by_places.rbegin()->first;

@@ -45,9 +45,9 @@ TEST_P(UnevenBrain, KeepsTheBitsOfNumerics3) {
 
 INSTANTIATE_TEST_SUITE_P(
     Small, UnevenBrain,
-    testing::Values(Brain{"mammal", 0x4efdd958b8af79ff, 0x01801af352181183, 0x375e7124d883a151},
-                    Brain{"cerebellar", 0xefc3d4457fd52973, 0x071cb790119e9456, 0x24a62bc511db8027},
-                    Brain{"sleep", 0xc218c5872b75485e, 0x45185524020e548b, 0x3f4427db1309064c}),
+    testing::Values(Brain{"mammal", 0x4efdd958b8af79ff, 0x01801af352181183, 0xf74dddec130277cf},
+                    Brain{"cerebellar", 0xefc3d4457fd52973, 0x071cb790119e9456, 0x917cf79044f51cb4},
+                    Brain{"sleep", 0xc218c5872b75485e, 0x45185524020e548b, 0xfb473e9e278d7074}),
     [](const auto& test) { return test.param.name; });
 
 }  // namespace

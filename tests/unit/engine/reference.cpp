@@ -40,19 +40,22 @@ std::uint32_t drawn_weight(const Weights& weights, std::uint32_t word) {
 std::vector<std::pair<std::uint32_t, std::uint32_t>> shuffled_targets(const Bundle& bundle, std::uint32_t row,
                                                                       std::uint32_t strip) {
   const std::uint32_t width = bundle.slots_of_strip(strip).size();
-  const std::uint32_t bits = Shuffle::bits_for(width);
-  const Quad keys = bundle.shuffle.key.draw({0, row / bundle.rows_per_source, strip, 0});
+  const Deck& deck = bundle.shuffle.decks[strip];
+  const std::uint32_t prime = deck.prime;
+  Quad keys = bundle.shuffle.key.draw({0, row / bundle.rows_per_source, strip, 0});
+  const std::uint32_t cut = choose(keys[Shuffle::kCut], deck.size);
+  const std::uint32_t flips = keys[Shuffle::kFlips] % std::bit_floor(prime);
+  const std::uint32_t step = (keys[Shuffle::kFlips] >> 16U) % std::bit_floor(prime);
+  const std::uint32_t term = choose(keys[Shuffle::kTerm], prime);
+  std::uint64_t factor = 1 + choose(keys[Shuffle::kFactor], prime - 1);
+  for (int halving = 0; halving < 16; ++halving) factor = (factor + factor % 2 * prime) / 2;
   const auto [first, last] = bundle.shuffle.places(bundle.subrows.size(row, strip));
   std::vector<std::pair<std::uint32_t, std::uint32_t>> targets;
-  for (std::uint32_t place = first, word = 0; place < last; ++place) {
-    if ((place - first) % Shuffle::kPlacesAtOnce == 0) word = place - first;
-    const std::uint32_t all = 1U << bits;
-    const auto term = [&](Shuffle::Term which) { return keys[which] >> (32 - bits); };
-    std::uint32_t target = Shuffle::deck(bits)[(term(Shuffle::kCut) + place) % all] >> (16 - bits);
-    target = (target + term(Shuffle::kBefore)) * (keys[0] | 1U) % all;
-    target = (target ^ target >> bits / 2) * (keys[1] | 1U) % all;
-    target = ((target ^ target >> bits / 2) * (keys[2] | 1U) + term(Shuffle::kAfter)) % all;
-    if (target < width) targets.emplace_back(target, word++);
+  for (std::uint32_t place = first; place < last; ++place) {
+    std::uint32_t card = (deck.cards[(cut + place) % deck.size] + step) % prime;
+    if ((card ^ flips) < prime) card ^= flips;
+    const std::uint32_t target = (card + term) * factor % prime;
+    if (target < width) targets.emplace_back(target, place - first);
   }
   return targets;
 }

@@ -61,7 +61,7 @@ TEST_P(Shuffled, JoinsEachPairAtMostOnceAndIndependently) {
   EXPECT_LT(unevenness(by_delay_and_place.counts(), chance / shape.delays), kDeviations);
   EXPECT_LT(by_delay_and_place.deviations(), kDeviations);
 
-  // Multiplying modulo a power of two would show in targets that lie a power of two apart.
+  // Flipping bits would show in targets that lie a power of two apart.
   const auto expect_independent = [&](NeuronId sources_on, NeuronId targets_on) {
     const double both = std::ranges::count_if(synapses, [&](const Synapse& each) -> bool {
       return joined[place_of(each.source + sources_on, each.target + targets_on)];
@@ -76,6 +76,21 @@ TEST_P(Shuffled, JoinsEachPairAtMostOnceAndIndependently) {
 
 TEST_P(Shuffled, KeepsItsPairsWithAnotherWeightSeed) {
   EXPECT_TRUE(sorted_pairs(GetParam().model()) == sorted_pairs(GetParam().model("weight_seed = 3")));
+}
+
+// A multiplication keeps evenly spaced numbers so. Without the flips, a deck's few such triples would show.
+TEST(ShuffledTriples, AreAsCommonAsByChance) {
+  for (const Pairs& shape : {Pairs{20'000, 700, 0.05, 1}, Pairs{2000, 1500, 0.4, 1}}) {
+    const std::vector<std::uint64_t> pairs = sorted_pairs(shape.model());
+    for (const NeuronId third : {2, 3, 5}) {
+      double triples = 0;
+      for (auto first = pairs.begin(); first + third < pairs.end(); ++first)
+        triples += first[1] == *first + 1 ? std::count(first, first + third + 1, *first + third) : 0;
+      const double expected = std::pow(shape.chance, 3) * shape.sources * (shape.targets - third);
+      // They overlap, which adds to the variance.
+      EXPECT_NEAR(triples, expected, kDeviations * std::sqrt(2 * expected)) << shape.targets << ", " << third;
+    }
+  }
 }
 
 TEST(ListedSynapses, AreThoseThatARunOfTheSameNumericsHas) {
@@ -99,6 +114,8 @@ TEST(ListedSynapses, AreThoseThatARunOfTheSameNumericsHas) {
 INSTANTIATE_TEST_SUITE_P(Shapes, Shuffled,
                          testing::Values(Pairs{1000, 700, 0.4, 1}, Pairs{300, 1100, 0.97, 3},
                                          Pairs{40, 40'000, 0.2, 1}, Pairs{2000, 70'000, 0.003, 7},
+                                         Pairs{1500, 131'067, 0.0005,
+                                               1},  // four bands have more places than fit
                                          Pairs{2000, 20'000, 0.004, 200},  // queued
                                          Pairs{8000, 520, 0.2, 6}));       // summed ahead
 
