@@ -65,8 +65,9 @@ OverrunTracer::Step OverrunTracer::trace(ModuleId module, Tick tick, const TickT
   if (feed != kNoFeed && run_.feeds[feed].kind == Feed::Kind::kLink) {
     std::optional<Step> sent = last_sent(run_.feeds[feed], tick, step.lateness_us - timing.compute_us);
     // A node that stalls between finishing a tick and sending its frame shows that only in its next tick.
+    // But a parent must be earlier than its child, or two modules could each be the other's.
     if (const auto next = sent ? find(run_.feeds[feed].source, sent->tick + 1) : std::nullopt;
-        next && next->lateness_us > sent->lateness_us + kTickUs &&
+        next && next->tick < tick && next->lateness_us > sent->lateness_us + kTickUs &&
         next->losses.front().cause.kind == CauseKind::kStall)
       sent = next;
     // A frame that lay unread while this node was stalled was not held up by its link.

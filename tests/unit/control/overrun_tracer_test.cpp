@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "control/tally.h"
+#include "model/load.h"
 #include "unit/protocol/example.h"
 
 namespace myelin {
@@ -78,6 +79,30 @@ class OverrunTracerTest : public ::testing::Test {
   std::map<OverrunCause, Tick> blamed;
   std::map<std::vector<LinkId>, Tick> loops;
 };
+
+TEST(OverrunTracer, GivesTheSameLoopsForABlockThatComesAgain) {
+  myelin::Setup setup = testing::example_setup();
+  setup.model = parse_model(R"(
+    module = [{name = "a", population = [{name = "p", size = 8, cell = "IF_curr_exp"}]},
+              {name = "b", population = [{name = "p", size = 8, cell = "IF_curr_exp"}]}]
+    projection = [{from = "a", to = "b", connect = {fixed_outdegree = 1}, weight = 0.5, delay = 2},
+                  {from = "b", to = "a", connect = {fixed_outdegree = 1}, weight = 0.5, delay = 2}])");
+  setup.plan.departures = 1;
+  setup.plan.work = {0.1, 0.1};
+  const Blueprint run(setup);
+  ASSERT_EQ(run.feeds[0].cadence.batch, run.feeds[0].reach);
+  std::vector<Timing> timings{{.module = 0}, {.module = 1}};
+  for (auto& [module, from, ticks] : timings) {
+    for (Tick tick = 0; tick < kBlockTicks; ++tick)
+      ticks.push_back({5000 * tick, module, run.feeds.into(module).front(), 5500, 5000});
+  }
+  OverrunTracer tracer(run);
+  std::array<entry::Save, 2> saves;
+  saves.fill({.from = 0, .to = kBlockTicks});
+  for (entry::Save& save : saves) tracer.examine(timings, save);
+  ASSERT_EQ(saves[0].loops.size(), 1);
+  EXPECT_EQ(encode_entry(saves[0]), encode_entry(saves[1]));
+}
 
 TEST_F(OverrunTracerTest, NobodyIsBlamedForLosingPartOfTheLead) {
   stall = during(0, 100, 101, 7000, 0);
