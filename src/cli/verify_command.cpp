@@ -18,6 +18,7 @@
 #include "engine/engine.h"
 #include "launch/gathered_run.h"
 #include "launch/life_cycle.h"
+#include "model/wording.h"
 #include "node/rebuild.h"
 
 namespace myelin {
@@ -128,8 +129,8 @@ bool restore_seats(const RunFolder& folder) {
   session.change([](Client& client) { client.cluster().survey(true); });
   session.wait([](Client& client) { return client.cluster().surveyed(); }, 2 * kSecond);
   const auto is_due = [&](Client& client) { return seat_is_due(domains, client.cluster()); };
-  session.wait([&](Client& client) { return client.cluster().leader() == kNoNode || !is_due(client); },
-               10 * kSecond);
+  // A node that has just come back is still in the earlier run, until it hears of the next.
+  session.wait([&](Client& client) { return client.cluster().shelved() || !is_due(client); }, 10 * kSecond);
   // It is opened again, so that a reader's `--without` gives nobody up.
   return session.look([&](Client& client, Nanos) { return client.cluster().shelved() && is_due(client); }) &&
          spread_seats(RunFolder::open(folder.path()));
@@ -209,6 +210,12 @@ void verify(const RunFolder& folder, bool rebuild) {
              check.progress.saved - folder.setup()->options.first_tick, check.bytes,
              rebuild && check.from_disks ? "; every module was rebuilt from each holder's disk" : "");
   for (const ZoneRisk& risk : check.zone_risks) fmt::print("too few zones: {}\n", risk.text);
+  if (check.zone_risks.empty() && !check.zone_of_two_members.empty()) {
+    fmt::print(stderr,
+               "zone {} has two of the input log's three members, so reading the run while that zone is away "
+               "takes --without\n",
+               in_quotes(check.zone_of_two_members));
+  }
 }
 
 }  // namespace

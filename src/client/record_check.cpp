@@ -281,6 +281,7 @@ std::string Checker::exposure() const {
 void Checker::judge_zones() {
   if (!result_.progress.over()) risks_.see_members(members_);
   result_.zone_risks = risks_.all();
+  result_.zone_of_two_members = risks_.zone_of_two(members_);
   const auto avoidable = std::ranges::find(result_.zone_risks, false, &ZoneRisk::lasting);
   if (avoidable != result_.zone_risks.end()) result_.exposure = avoidable->text;
 }

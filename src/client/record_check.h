@@ -26,6 +26,7 @@ struct RecordCheck {
   // run that has only just begun or ended has such a reason for a moment.
   std::string exposure;
   std::vector<ZoneRisk> zone_risks;  // a lasting one is no exposure, since no repair could end it
+  std::string zone_of_two_members;   // or empty
   std::vector<Tick> lost_snapshots;  // which is no problem: a fork recomputes them
   // From here on, a module's chunk has counted if its file is there.
   Tick unread_from = kMaxTick;

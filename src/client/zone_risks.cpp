@@ -26,19 +26,23 @@ void ZoneRisks::see_copies(std::span<const NodeId> nodes, const std::function<st
                         !has_node_outside(zone)});
 }
 
+std::string ZoneRisks::zone_of_two(std::span<const NodeId> members) const {
+  std::string zone;
+  for (std::size_t first = 0; first < members.size() && zone.empty(); ++first)
+    zone = domains_.sole_zone(std::array{members[first], members[(first + 1) % members.size()]});
+  return zone;
+}
+
 void ZoneRisks::see_members(std::span<const NodeId> members) {
+  const std::string zone = zone_of_two(members);
+  if (zone.empty()) return;
   const auto could_take_a_seat = [&](NodeId node) { return domains_.lost_with(node, members) == 0; };
-  for (std::size_t first = 0; first < members.size(); ++first) {
-    const std::string zone =
-        domains_.sole_zone(std::array{members[first], members[(first + 1) % members.size()]});
-    if (zone.empty()) continue;
-    of_members_ = ZoneRisk{
-        zone,
-        fmt::format("the loss of zone {} would halt the run, and could cost its last saved ticks: it has a "
-                    "majority of the input log's members",
-                    in_quotes(zone)),
-        !has_node_outside(zone) || std::ranges::none_of(usable_, could_take_a_seat)};
-  }
+  of_members_ = ZoneRisk{
+      zone,
+      fmt::format("the loss of zone {} would halt the run, and could cost its last saved ticks: it has a "
+                  "majority of the input log's members",
+                  in_quotes(zone)),
+      !has_node_outside(zone) || std::ranges::none_of(usable_, could_take_a_seat)};
 }
 
 std::vector<ZoneRisk> ZoneRisks::all() const {

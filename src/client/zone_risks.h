@@ -26,6 +26,8 @@ class ZoneRisks {
   // Those of a run that is not over.
   void see_members(std::span<const NodeId> members);
 
+  // The zone that has a majority of these members, or nothing.
+  std::string zone_of_two(std::span<const NodeId> members) const;
   const FailureDomains& domains() const { return domains_; }
   // Whether the run could have a copy elsewhere.
   bool has_node_outside(const std::string& zone) const;

@@ -216,6 +216,7 @@ def test_verify_waits_for_the_seat_of_an_ended_run_to_go_back(myelin, zoned):
     cluster.kill(3)
     cluster.until("zone a has two seats", lambda status: members(status) == [0, 1, 2])
     cluster.until_verified()
+    assert 'zone "a" has two of the input log' in myelin("verify", "run").stderr
     cluster.start(3)
     cluster.until("zone c is back", lambda status: not status["degraded"])
     cluster.until_verified()
