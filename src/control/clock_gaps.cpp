@@ -7,7 +7,7 @@ namespace myelin {
 
 void ClockGaps::look(Nanos now) {
   const Nanos gap = now - std::min(now, std::exchange(looked_, now));
-  if (gap <= 4 * kLookPeriod) return;
+  if (gap <= 2 * kLookPeriod) return;
   total_ += gap;
   for (auto& [peer, sender] : senders_) sender.jumped += gap;
 }

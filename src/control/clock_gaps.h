@@ -11,7 +11,8 @@ namespace myelin {
 // they go on in a pause.
 class ClockGaps {
  public:
-  static constexpr Nanos kLookPeriod = 5 * kMillisecond;
+  // A jump that fits between two looks cannot be seen.
+  static constexpr Nanos kLookPeriod = kTickLength / 2;
 
   void look(Nanos now);  // at least that often
   // A message that left the sender at that time of its own, and came just before the last look, if any.

@@ -195,11 +195,12 @@ SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, bool
   } else if (arrived < pending.arrived && offer.sample.values == pending.offer.sample.values) {
     // The copy that was read first did not tell how long it had waited.
     pending.arrived = arrived;
-    witnessed |= std::exchange(pending.on_time, std::nullopt).value_or(false);
+    const bool was_on_time = std::exchange(pending.on_time, std::nullopt).value_or(false);
     judge(pending);
+    if (was_on_time) pending.on_time = true;
   }
   if (pending.certain && arrived == pending.arrived) witnessed_ = std::min(witnessed_, key);
-  if (witnessed) pending.on_time = true;
+  if (witnessed) pending.on_time = pending.vouched = true;
   pending.forwarded = false;
   offered_ = true;
   return pending;
@@ -211,15 +212,28 @@ void SampleSealer::set_offer(Pending& pending, msg::Offer offer) {
   pending.offer = std::move(offer);
 }
 
+Nanos SampleSealer::deadline_of(const Pending& pending) const {
+  return context_.progress.start_of(pending.offer.sample.tick + spec_.deadline);
+}
+
 void SampleSealer::judge(Pending& pending) const {
   if (pending.on_time) return;
-  const Nanos deadline = context_.progress.start_of(pending.offer.sample.tick + spec_.deadline);
+  const Nanos deadline = deadline_of(pending);
   const Nanos arrived = pending.arrived + gaps_.jumped_since(pending.gaps);
   // The longer this member has heard no timekeeper, the more its clock may have fallen behind.
   const Nanos at_most = context_.clock.at_most(arrived);
   pending.on_time =
       std::max(context_.clock.time(arrived), at_most - context_.clock.round_trip() / 2) <= deadline;
   pending.certain = *pending.on_time && at_most <= deadline && !pending.surplus;
+}
+
+// A follower judged by an estimate, which may since have moved forward. Its present one is now the run's
+// clock.
+void SampleSealer::judge_as_timekeeper() {
+  for (auto& [key, pending] : pending_) {
+    if (!pending.on_time.value_or(false) || pending.certain || pending.vouched) continue;
+    pending.on_time = context_.clock.time(pending.arrived) <= deadline_of(pending);
+  }
 }
 
 void SampleSealer::watch_gaps() {
@@ -487,6 +501,7 @@ void SampleSealer::poll(bool may_log, std::optional<Tick> sensed) {
     hearing_.reset();
     interrupted_ = true;
     changed = true;
+    if (leadership_ != 0 && paced_now()) judge_as_timekeeper();
   }
   watch_gaps();
   if (paced_now()) {

@@ -44,6 +44,7 @@ class SampleSealer {
     // Unknown until this member knows the run to be running, and its clock.
     std::optional<bool> on_time;
     bool certain = false;  // on time whatever the error of this member's clock
+    bool vouched = false;  // for, by a witness
     bool surplus = false;  // an intervention that found no room. Its values are dropped
     bool forwarded = false;
     NodeId passed_to = kNoNode;
@@ -72,7 +73,9 @@ class SampleSealer {
   Nanos arrival() const;
   Pending& hold(const Key& key, msg::Offer offer, bool witnessed);
   void set_offer(Pending& pending, msg::Offer offer);
+  Nanos deadline_of(const Pending& pending) const;
   void judge(Pending& pending) const;
+  void judge_as_timekeeper();
   void watch_gaps();
   void refuse(const Waiter& waiter, Tick tick, std::string error);
   void resolve();

@@ -291,6 +291,35 @@ TEST_F(SampleSealerTest, AJumpOfAMembersOwnClockDoesNotMakeALateSamplePunctual) 
   EXPECT_THAT(answers(), ElementsAre("2 late"));
 }
 
+TEST_F(SampleSealerTest, NorDoesAJumpOfAFewMilliseconds) {
+  log.reign = 0;
+  context.clock = {};
+  wait(20);
+  for (const Tick tick : {12, 20}) offer(tick);
+  wait(1);
+  const Nanos time = context.now;
+  run_for(4 * kMillisecond, [] {});  // only on this member's clock
+  context.clock.observe({1, time}, context.now, context.now);
+  log.reign = 2;
+  wait(30);
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("12 late", "20 accepted"));
+}
+
+TEST_F(SampleSealerTest, ANewLeaderDropsAVerdictThatRestedOnAHeldUpReadingOfTheClock) {
+  log.reign = 0;
+  context.clock = {};
+  wait(20);
+  context.clock.observe({1, 12 * kMillisecond}, 12 * kMillisecond, context.now);
+  for (const Tick tick : {12, 13, 16}) offer(tick);
+  hear_witness(1, 13);
+  context.clock.observe({1, context.now}, context.now, context.now);
+  log.reign = 2;
+  wait(30);
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("12 late", "13 accepted", "16 accepted"));
+}
+
 TEST_F(SampleSealerTest, ASendersClockTellsAPauseFromAJump) {
   constexpr Nanos kSenderAhead = 77 * kSecond;
   log.reign = 0;
