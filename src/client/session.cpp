@@ -12,6 +12,7 @@
 #include "client/present_cluster.h"
 #include "client/run_hints.h"
 #include "client/steady_look.h"
+#include "platform/posix/thread.h"
 
 namespace myelin {
 namespace {
@@ -83,6 +84,7 @@ void Session::pick_host() {
 
 void Session::serve() {
   const DefaultFloatMode mode;
+  posix::wake_promptly();
   std::exception_ptr failure = std::make_exception_ptr(RunError("the connection to the run is closed"));
   try {
     for (;;) {

@@ -70,6 +70,7 @@ class AsioHost final : public PosixHost {
     network_.attach(*ticks_);
     for (const char* name : kDiskThreadNames) disk_threads_.emplace_back(name);
     disk_threads_[static_cast<std::size_t>(DiskLane::kUpkeep)].submit(give_way);
+    disk_threads_[static_cast<std::size_t>(DiskLane::kInputLog)].submit(wake_promptly);
   }
 
   Nanos now() override { return monotonic_now(); }
@@ -135,6 +136,7 @@ class AsioHost final : public PosixHost {
 
   void run(Actor& actor) override {
     actor_ = &actor;
+    if (ticks_) wake_promptly();
     request_turn();
     try {
       const auto even_when_idle = asio::make_work_guard(io_);

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "platform/posix/arenas.h"
@@ -32,6 +33,20 @@ void give_way() {
   // A tenth of a usual thread's share of a busy core: enough to finish on a crowded machine.
   constexpr int kLowNiceness = 10;
   std::ignore = ::nice(kLowNiceness);  // on Linux this is the thread's own
+}
+
+void wake_promptly() {
+  constexpr Nanos kShortestSlice = 100 * kMicrosecond;
+  // The kernel's struct sched_attr, which glibc lacks before 2.41.
+  struct {
+    std::uint32_t size, policy;
+    std::uint64_t flags;
+    std::int32_t nice, priority;
+    std::uint64_t runtime, deadline, period;
+  } attributes{};
+  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
+  attributes.runtime = kShortestSlice;
+  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 unsigned present_core() { return ::sched_getcpu(); }

@@ -25,6 +25,10 @@ void pin_to(unsigned core);
 // Lowers the calling thread's priority, for the processor and so for the disk.
 void give_way();
 
+// Lets the calling thread take a busy core as soon as it wakes. That needs no privilege, and gives it no
+// greater share. Linux ignores it before 6.12.
+void wake_promptly();
+
 unsigned present_core();
 // Moves the calling thread to any other core that it may use, and says whether there is one. It is not
 // pinned.

@@ -52,6 +52,7 @@ void TickLoop::stop() {
 
 void TickLoop::receive() {
   ::prctl(PR_SET_TIMERSLACK, 1);
+  wake_promptly();
   PacketInbox inbox;
   std::array<pollfd, 2> events{
       {{doorbell_.descriptor(), POLLIN}, {socket_ ? socket_->descriptor() : -1, POLLIN}}};
