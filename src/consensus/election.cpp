@@ -30,7 +30,8 @@ void Member::handle(NodeId from, Prepare& prepare) {
   if (prepare.ballot <= promised_) return send_status(from);
   if (reign_ || (request_ && request_->prepare.ballot > prepare.ballot && from != leader_)) return;
   request_ = Request{from, prepare};
-  consider_request();
+  // Any other waits for the poll: after a stall of this member, word from its leader may lie just behind it.
+  if (from == leader_ || leader_ == kNoNode) consider_request();
 }
 
 // A member that hears its leader joins no campaign, so one that was paused or cut off deposes nobody.

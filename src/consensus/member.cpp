@@ -86,16 +86,20 @@ void Member::write_off(NodeId node) {
 
 void Member::note_sender(NodeId from, Sender sender) {
   Contact& contact = contacts_[from];
-  // One sample for each round trip, and a bounded one: messages that sat out a pause, or that echo the clock
-  // of an earlier boot, must not pass for a slow network.
-  if (sender.echo && *sender.echo > contact.sampled_at && *sender.echo <= now_) {
-    const Nanos sample = std::min(now_ - *sender.echo, 2 * contact.round_trip + kMillisecond);
-    contact.round_trip = (contact.round_trip + sample) / 2;
-    contact.sampled_at = now_;
-  }
+  if (sender.echo) contact.round_trip.observe(*sender.echo, now_);
   highest_round_ = std::max(highest_round_, sender.promised.round);
   contact.last = std::move(sender);
   contact.heard_at = now_;
+}
+
+// Followers had nothing to answer while their leader stalled, and a follower's stall may have been common to
+// all. It counts once in each silence, or a member that always wakes late would never notice one.
+void Member::allow_for_own_stall() {
+  const Nanos patience = patience_with(leader_);
+  if (now_ - patience / 6 <= poll_due_ || std::exchange(silence_excused_, true)) return;
+  quiet_since_ = std::max(quiet_since_, now_ - patience / 2);
+  if (!reign_) return;
+  for (Follower& follower : reign_->followers) follower.supported_at = std::max(follower.supported_at, now_);
 }
 
 Nanos Member::poll() {
@@ -104,10 +108,12 @@ Nanos Member::poll() {
   if (takes_part()) {
     count_votes();
     if (is_member()) {
+      allow_for_own_stall();
       next = poll_election();
       next = std::min(next, reign_ ? poll_leader() : poll_follower());
     }
   }
+  poll_due_ = next;
   next = std::min(next, disk_.poll(log_, now_));
   const bool was_rereading = rereading_;
   apply_committed();
@@ -312,7 +318,7 @@ void Member::hurry(Nanos silence) {
 
 Nanos Member::patience_with(NodeId node) const {
   const auto contact = contacts_.find(node);
-  const Nanos round_trip = contact == contacts_.end() ? 0 : contact->second.round_trip;
+  const Nanos round_trip = contact == contacts_.end() ? 0 : contact->second.round_trip.get();
   return std::max({patience_, leaders_patience_, 2 * round_trip});
 }
 

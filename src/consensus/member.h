@@ -6,6 +6,7 @@
 
 #include "consensus/catch_up.h"
 #include "consensus/log_writer.h"
+#include "consensus/round_trip.h"
 
 namespace myelin::consensus {
 
@@ -48,8 +49,7 @@ class Member final : public ReplicatedLog {
   struct Contact {
     Sender last;
     std::optional<Nanos> heard_at;
-    Nanos round_trip = 0;
-    Nanos sampled_at = 0;
+    RoundTrip round_trip;
     LogIndex synced = 0;         // committed entries that it is known to have had on disk
     CatchUpAllowance allowance;  // outlasts a reign
   };
@@ -86,6 +86,8 @@ class Member final : public ReplicatedLog {
     LogIndex inherited = 0;
     std::vector<Follower> followers;
     Nanos poll_at = kNever;
+    Nanos judged_at = 0;
+    LogIndex polled_end = 0;
     Nanos lag = 0;  // how late its polls have come, on average
   };
 
@@ -104,6 +106,7 @@ class Member final : public ReplicatedLog {
   void send(NodeId to, Body body, Channel channel = Channel::kUrgent);
   void send_to_members(const Body& body);
   void send_status(NodeId to);
+  void allow_for_own_stall();
   void count_votes();
   void enter(Epoch epoch);
   void apply_committed();
@@ -145,6 +148,9 @@ class Member final : public ReplicatedLog {
   Nanos feed(Follower& follower);
   Nanos send_piece(Follower& follower);
   Nanos poll_follower();
+  Nanos report_to_leader();
+  Nanos share_vote();
+  void tell_other_follower();
 
   Host& host_;
   LogUser& user_;
@@ -166,7 +172,9 @@ class Member final : public ReplicatedLog {
   Nanos patience_ = 100 * kMillisecond;
   Nanos leaders_patience_ = 0;
   Nanos quiet_since_ = 0;
-  int attempts_ = 0;  // campaigns begun or joined since there was a leader
+  Nanos poll_due_ = kNever;
+  bool silence_excused_ = false;  // by a stall of this member, since it last heard its leader or a supporter
+  int attempts_ = 0;              // campaigns begun or joined since there was a leader
   std::uint64_t jitter_ = 0;
   std::optional<Request> request_;  // waits for the leader to fall silent
   std::optional<Request> granted_;  // waits for the disk
@@ -178,6 +186,8 @@ class Member final : public ReplicatedLog {
   Position reported_vote_;
   Nanos reported_at_ = 0;
   Nanos greet_at_ = 0;
+  LogIndex awaited_commit_ = 0;  // the end of a vote, which goes to the other follower too at `share_at_`
+  Nanos share_at_ = kNever;
   bool report_owed_ = false;
   std::optional<Nanos> gap_;
 };

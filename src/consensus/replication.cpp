@@ -9,6 +9,7 @@ namespace {
 
 // A little over a tick, so that in a live run new marks ride on the next entry.
 constexpr Nanos kMarkWait = kTickLength * 6 / 5;
+constexpr Nanos kMarkOverdue = kMarkWait + kTickLength / 5;
 constexpr Nanos kCatchUpWait = 250 * kMillisecond;
 constexpr Nanos kBacklogWait = kMillisecond;
 // If every member is slow, handing over does not help.
@@ -37,6 +38,7 @@ void Member::handle(NodeId from, Append& append) {
   leader_ = from;
   leaders_patience_ = append.patience;
   quiet_since_ = now_;
+  silence_excused_ = false;
   attempts_ = 0;
   report_owed_ = true;
 
@@ -63,6 +65,33 @@ void Member::accept_log(bool admitted) {
 
 Nanos Member::poll_follower() {
   if (leader_ == kNoNode || leader_ == options_.self) return kNever;
+  return std::min(report_to_leader(), share_vote());
+}
+
+// The followers' two votes commit an entry, so a leader that has sent it and then stalls holds it up no
+// longer.
+Nanos Member::share_vote() {
+  const LogIndex voted = committed_by(disk_.synced().last_vote(), log_.position());
+  if (log_.commit >= awaited_commit_) share_at_ = kNever;
+  if (share_at_ == kNever && voted > log_.commit && voted != awaited_commit_) {
+    awaited_commit_ = voted;
+    share_at_ = now_ + kMarkOverdue;
+  }
+  if (now_ < share_at_) return share_at_;
+  awaited_commit_ = voted;
+  share_at_ = kNever;
+  tell_other_follower();
+  return kNever;
+}
+
+void Member::tell_other_follower() {
+  greet_at_ = now_ + kSecond;
+  for (const NodeId node : members()) {
+    if (node != options_.self && node != leader_) send_status(node);
+  }
+}
+
+Nanos Member::report_to_leader() {
   const Position vote = disk_.synced().last_vote();
   if (!gap_ && vote == reported_vote_) {
     if (!report_owed_) return kNever;
@@ -75,13 +104,8 @@ Nanos Member::poll_follower() {
   reported_vote_ = vote;
   reported_at_ = now_;
   report_owed_ = false;
-  if (now_ >= greet_at_) {
-    // Followers have nothing to say to each other, but a take-over must not wait for a connection.
-    greet_at_ = now_ + kSecond;
-    for (const NodeId node : members()) {
-      if (node != options_.self && node != leader_) send_status(node);
-    }
-  }
+  // Followers seldom have anything to say to each other, but a take-over must not wait for a connection.
+  if (now_ >= greet_at_) tell_other_follower();
   return kNever;
 }
 
@@ -94,6 +118,7 @@ void Member::handle(NodeId from, Status& status) {
                         (sender.incarnation == follower.admitted && !(sender.promised > promised_));
   if (may_vote && !is_written_off(from) && !sender.disk_failed && sender.promised.node == options_.self) {
     follower.supported_at = std::max(follower.supported_at, now_);
+    silence_excused_ = false;
   }
   const LogIndex held = status.log.ballot == log_.accepted ? status.log.end : sender.commit;
   const bool restart = follower.catching_up_until
@@ -158,9 +183,14 @@ void Member::hand_over(NodeId to) {
 
 // A slow leader delays every commit, but may never be silent for long enough to be deposed.
 bool Member::should_hand_over() {
-  if (now_ < reign_->poll_at) return false;
-  reign_->lag += (std::min(now_ - reign_->poll_at, patience_ / 2) - reign_->lag) / 8;
-  if (reign_->lag < patience_ / 6 || now_ < may_hand_over_at_) return false;
+  // An entry that leaves before the next heartbeat is due shows a prompt leader. Otherwise a busy one would
+  // be judged by its stalls alone.
+  const bool proposed = std::exchange(reign_->polled_end, log_.end()) != log_.end();
+  if (now_ < reign_->poll_at && (!proposed || now_ < reign_->judged_at + kTickLength)) return false;
+  reign_->judged_at = now_;
+  const Nanos most_lag = std::max(patience_ / 10, kTickLength);
+  reign_->lag += (std::min(now_ - std::min(now_, reign_->poll_at), 3 * most_lag) - reign_->lag) / 8;
+  if (reign_->lag < most_lag || now_ < may_hand_over_at_) return false;
   may_hand_over_at_ = now_ + kHandOverGap;
   return true;
 }

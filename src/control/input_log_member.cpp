@@ -11,9 +11,7 @@
 namespace myelin {
 namespace {
 
-// While sensors are live a take-over has to fit in their delay, and a robot in lock-step waits for it.
-// Otherwise heartbeats may be rare.
-constexpr Nanos kLivePatience = 6 * kMillisecond;
+// Without live sensors, heartbeats may be rare.
 constexpr Nanos kIdlePatience = 120 * kMillisecond;
 constexpr Nanos kRobotIdleAfter = kSecond;
 
@@ -183,7 +181,7 @@ void InputLogMember::poll() {
   const Nanos trips = 3 * (run.options.link_delay + run.options.link_jitter);
   const Nanos least = trips > kIdlePatience ? trips : 0;
   const Nanos patience =
-      std::max(backoff_.stretch(live ? kLivePatience : kIdlePatience) + run.options.link_jitter, least);
+      std::max(backoff_.stretch(live ? live_patience(run) : kIdlePatience) + run.options.link_jitter, least);
   if (std::exchange(patience_, patience) != patience) log_->set_patience(patience);
   if (std::exchange(roused_, false) && live) log_->hurry(patience);
 

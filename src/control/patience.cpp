@@ -6,6 +6,8 @@
 namespace myelin {
 namespace {
 
+constexpr Nanos kLeast = 6 * kMillisecond;
+constexpr Nanos kMostWhileLive = 10 * kMillisecond;
 // One failure, and a contested take-over after it.
 constexpr int kUsualLosses = 2;
 constexpr Nanos kCalmTime = 2 * kSecond;
@@ -13,6 +15,13 @@ constexpr Nanos kLongest = kSecond;
 constexpr int kMostDoublings = 8;
 
 }  // namespace
+
+Nanos live_patience(const Setup& run) {
+  Nanos patience = run.options.paced ? kMostWhileLive : 0;
+  for (const Sensor& sensor : run.model.sensors)
+    patience = std::min(patience, (sensor.delay - sensor.deadline) * kTickLength * 2 / 3);
+  return std::max(patience, kLeast);
+}
 
 void Patience::see(Nanos now, NodeId leader, Tick saved) {
   if (std::exchange(saved_, saved) != saved) lost_ = 0;

@@ -1,8 +1,12 @@
 #pragma once
 
-#include "base/types.h"
+#include "protocol/setup.h"
 
 namespace myelin {
+
+// While sensors are live a take-over has to fit in their delay, and a robot in lock-step waits for it. Within
+// that it pays to wait, since a leader that only stalls is back sooner than another could be elected.
+Nanos live_patience(const Setup& run);
 
 // Members whose turns take longer than their patience would depose every leader before it had done anything.
 // So patience doubles while leaders come and go and nothing is saved, and shrinks again while one lasts.

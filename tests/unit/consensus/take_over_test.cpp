@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster.h"
+#include "consensus/round_trip.h"
 
 namespace myelin::consensus_test {
 namespace {
@@ -130,6 +131,48 @@ TEST(TakeOver, IsNotStartedByAChangeOfPatience) {
   }
   EXPECT_NE(leadership, 0);
   EXPECT_EQ(cluster.log(0).leadership(), leadership);
+}
+
+TEST(TakeOver, IsNotStartedByAStallOfAllMembers) {
+  Cluster cluster(1, 3);
+  warm_up(cluster);
+  const auto leadership = cluster.log(0).leadership();
+  for (int stall = 0; stall < 50; ++stall) {
+    for (NodeId node = 0; node < 3; ++node) cluster[node].pause();
+    cluster.run_for(cluster.random().between(12 * kMillisecond, 40 * kMillisecond));
+    for (NodeId node = 0; node < 3; ++node) cluster[node].resume();
+    cluster.run_for(100 * kMillisecond);
+  }
+  EXPECT_NE(leadership, 0);
+  EXPECT_EQ(cluster.log(0).leadership(), leadership);
+}
+
+TEST(TakeOver, IsNotNeededForAnEntryThatBothFollowersHave) {
+  Cluster cluster(1, 3);
+  cluster.workload = {.patience = 200 * kMillisecond, .entry_every = kNever};
+  warm_up(cluster);
+  const LogIndex entries = cluster.history.size();
+  cluster.workload.entry_every = kSecond;
+  cluster[0].wake();
+  cluster.run_for(cluster[0].speed.sync / 4);
+  cluster[0].pause();
+  cluster.run_for(10 * kMillisecond);
+  EXPECT_EQ(cluster.history.size(), entries + 1);
+}
+
+TEST(RoundTrip, IsNotLengthenedByAFewStallsButByASlowerNetwork) {
+  consensus::RoundTrip round_trip;
+  Nanos now = 0;
+  const auto observe = [&](int times, Nanos sample) {
+    for (; times > 0; --times) {
+      now += sample + 1;
+      round_trip.observe(now - sample, now);
+    }
+    return round_trip.get();
+  };
+  observe(20, 3 * kMillisecond);
+  EXPECT_EQ(observe(4, 20 * kMillisecond), 3 * kMillisecond);
+  EXPECT_GT(observe(6, 20 * kMillisecond), 19 * kMillisecond);
 }
 
 TEST(Messages, AnEntryCostsOneEachWayForEachFollower) {
