@@ -23,6 +23,12 @@ constexpr double queue_ms(double messages) {
   return kQueueMs * std::max(messages, 2 * messages - kCalmMessages);
 }
 
+inline double heavy_cores(const Costs& costs) {
+  std::vector<double> work(costs.modules.size());
+  std::ranges::transform(costs.modules, work.begin(), &ModuleCost::cores);
+  return heavy_cores(std::move(work));
+}
+
 // Whatever it refers to must outlive it.
 struct Problem {
   const Model& model;
@@ -32,10 +38,11 @@ struct Problem {
   const Costs& costs;
   unsigned copies = 2;
   PlanOptions options;
+  double heavy = heavy_cores(costs);
 
   Cadence cadence(const Link& link) const {
     return cadence_of(link, options.one_way_ms, options.departures,
-                      std::max(costs.modules[link.source].cores, costs.modules[link.target].cores));
+                      std::max(costs.modules[link.source].cores, costs.modules[link.target].cores) >= heavy);
   }
 };
 

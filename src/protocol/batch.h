@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "model/wiring.h"
 
@@ -30,11 +31,19 @@ struct Cadence {
   }
 };
 
-// `one_way_ms` and `departures` are as in Plan. `cores` is the work of the link's heavier end, whose tick may
-// leave a short link no time to wait.
-inline Cadence cadence_of(const Link& link, double one_way_ms, Tick departures, double cores = 0) {
-  constexpr double kHeavyCores = 2;
-  if (cores >= kHeavyCores && link.reach <= kTimetableTicks) return {};
+// The cores from which a module's tick leaves its short links no time to wait. The timetable suits a brain's
+// usual module, however slow that is, so only those that are far above it count.
+inline double heavy_cores(std::vector<double> work) {
+  constexpr double kLeast = 2;
+  constexpr double kFarAbove = 1.75;
+  for (double& cores : work) cores = std::fmax(cores, 0);  // a NaN cannot be sorted
+  std::ranges::sort(work);
+  return std::max(kLeast, work.empty() ? 0 : kFarAbove * work[(work.size() - 1) / 2]);
+}
+
+// `one_way_ms` and `departures` are as in Plan. The link is `heavy` if either end is.
+inline Cadence cadence_of(const Link& link, double one_way_ms, Tick departures, bool heavy = false) {
+  if (heavy && link.reach <= kTimetableTicks) return {};
   if (link.reach == kTimetableTicks) return {kTimetableTicks + 1 - departures, true};
   const Tick most = batch_ticks(link.reach);
   if (link.reach_back == 0) return {most};

@@ -22,6 +22,7 @@ Feed feed_of(const Sensor& sensor) {
 }
 
 Feeds::Feeds(const Model& model, const Wiring& wiring, const Plan& plan) : into_(wiring.modules.size()) {
+  const double heavy = heavy_cores(plan.work);
   for (const Link& link : wiring.links) {
     const double cores = plan.work.empty() ? 0 : std::max(plan.work[link.source], plan.work[link.target]);
     into_[link.target].push_back(feeds_.size());
@@ -30,7 +31,7 @@ Feeds::Feeds(const Model& model, const Wiring& wiring, const Plan& plan) : into_
                       .source = link.source,
                       .target = link.target,
                       .reach = link.reach,
-                      .cadence = cadence_of(link, plan.one_way_ms, plan.departures, cores),
+                      .cadence = cadence_of(link, plan.one_way_ms, plan.departures, cores >= heavy),
                       .width = spike_width(model.module_of(link.source)),
                       .senders = spike_ranges(link.senders, link.source_steps)});
   }

@@ -26,7 +26,7 @@ TEST(BatchTicks, AreTwoThirdsOfTheReach) {
 
 TEST(BatchTicks, AreFewerInALoopThatCannotAffordThem) {
   const auto batch = [](const Link& link, double one_way_ms, double cores = 0) {
-    return cadence_of(link, one_way_ms, 2, cores).batch;
+    return cadence_of(link, one_way_ms, 2, cores >= heavy_cores({1, 1, cores})).batch;
   };
   const Link in_loop{.reach = 4, .reach_back = 4};
   EXPECT_EQ(batch(in_loop, 2), 2);
@@ -37,6 +37,12 @@ TEST(BatchTicks, AreFewerInALoopThatCannotAffordThem) {
   // A module of three cores takes most of a tick.
   EXPECT_EQ(batch(Link{.reach = 3}, 1, 3), 1);
   EXPECT_EQ(batch(Link{.reach = 6}, 1, 3), 4);
+}
+
+TEST(Cadence, EqualModulesAreNotHeavyHoweverSlowTheirMachines) {
+  EXPECT_GT(heavy_cores({2.1, 2.6, 3.1}), 3.1);
+  EXPECT_GT(heavy_cores({0.1, 0.1, 1.5}), 1.5);
+  EXPECT_LT(heavy_cores({1.5, 2.1, 6}), 6);
 }
 
 TEST(Cadence, ATimetableHasItsDeparturesInEveryThreeTicks) {
