@@ -147,13 +147,14 @@ bool FrameSender::cut(Peer peer, Audience::Subscription& subscription) {
 }
 
 void FrameSender::send(const Audience::Subscriber& subscriber, bool (*wanted)(Tick, Cadence)) {
+  for (const auto& subscription : subscriber.subscriptions) __builtin_prefetch(subscription.get(), 1);
   msg::Frames message;
+  message.frames.reserve(subscriber.subscriptions.size());
   std::size_t size = 0;
   std::uint64_t null_frames = 0;
   bool full = false;
   for (const std::shared_ptr<Audience::Subscription>& subscription : subscriber.subscriptions) {
     const Feed& feed = context_.run->feeds[subscription->feed];
-    // A tick or two of a long link are not worth a frame.
     if (!wanted(unsent(subscriber.peer, *subscription), feed.cadence) || !cut(subscriber.peer, *subscription))
       continue;
     const Frame& frame =

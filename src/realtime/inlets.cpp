@@ -55,6 +55,11 @@ void Inlets::note_giving_way(ModuleId module, bool gives_way) {
 }
 
 void Inlets::receive(NodeId from, const msg::Frames& frames) {
+  // The compute threads have had these lines last, and each would be a wait of its own.
+  for (const Frame& frame : frames.frames) {
+    if (inlets_[frame.feed].open) __builtin_prefetch(&context_.heard[frame.feed], 1);
+    __builtin_prefetch(inlets_[frame.feed].suppliers.data(), 1);
+  }
   for (const Frame& frame : frames.frames) {
     if (!note_frame(from, frame)) continue;
     const Track& heard = context_.heard[frame.feed];
@@ -107,7 +112,7 @@ void Inlets::take(FeedId id, Tick from, Tick to, ByteView data) {
   if (feed.kind == Feed::Kind::kLink && data.empty()) return heard.pad_to(to);
   feed.decode(data, from, to, scratch_);
   if (feed.kind != Feed::Kind::kLink) return heard.extend(scratch_);
-  while (heard.to() < to) heard.push(packed(scratch_.at(heard.to()), bitmap_));
+  heard.extend(scratch_, [this](Track::Values spikes) { return packed(spikes, bitmap_); });
 }
 
 Nanos Inlets::starved(FeedId feed, Nanos since) {

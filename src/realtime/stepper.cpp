@@ -24,6 +24,17 @@ bool may_be_forked(const RunOptions& options, Tick tick) {
          (!options.paced && tick == round_down(options.end, kBlockTicks));
 }
 
+NeuronRange hull_of(std::span<const NeuronRange> ranges) {
+  if (ranges.empty()) return {};
+  return {std::ranges::min(ranges, {}, &NeuronRange::first).first,
+          std::ranges::max(ranges, {}, &NeuronRange::last).last};
+}
+
+std::span<const NeuronId> fired_within(std::span<const NeuronId> fired, NeuronRange range) {
+  if (fired.empty() || fired.back() < range.first || range.last <= fired.front()) return {};
+  return {std::ranges::lower_bound(fired, range.first), std::ranges::lower_bound(fired, range.last)};
+}
+
 }  // namespace
 
 Stepper::Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned threads,
@@ -34,11 +45,17 @@ Stepper::Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned
       share_(share),
       wiring_(run_->wiring.modules[module]),
       width_(spike_width(run_->model.module_of(module))),
-      lists_(std::move(lists)),
-      intake_(run_->feeds.into(module).size()) {
+      lists_(std::move(lists)) {
+  for (const FeedId id : run_->feeds.into(module)) {
+    const Feed& feed = run_->feeds[id];
+    intake_.push_back({Raster(), &feed, feed.reach, feed.kind == Feed::Kind::kLink, hull_of(feed.senders)});
+  }
   const std::uint32_t steps = run_->model.module_of(module).steps;
-  for (const LinkId tract : wiring_.tracts)
-    tract_ranges_.push_back(spike_ranges(run_->wiring.tracts[tract].senders, steps));
+  for (const LinkId tract : wiring_.tracts) {
+    for (const NeuronRange senders : run_->wiring.tracts[tract].senders)
+      tract_ranges_.push_back(spike_range(senders, steps));
+  }
+  tract_hull_ = hull_of(tract_ranges_);
   for (const Population& population : run_->model.module_of(module).populations) {
     (population.record ? recorded_ranges_ : unrecorded_ranges_)
         .push_back(spike_range(population.neurons, steps));
@@ -129,9 +146,7 @@ void Stepper::open_block() {
   record_.actuators.clear();
   recorded_.reset(tick());
   unrecorded_.reset(tick());
-  for (std::size_t index = 0; const FeedId feed : run_->feeds.into(module_)) {
-    intake_[index++].reset(tick() - run_->feeds[feed].reach);
-  }
+  for (Inflow& inflow : intake_) inflow.ticks.reset(tick() - inflow.reach);
 }
 
 void Stepper::take_logged(const Block& logged) {
@@ -141,40 +156,39 @@ void Stepper::take_logged(const Block& logged) {
 
 void Stepper::take_logged(const std::vector<Bytes>& intake, Tick to) {
   MYELIN_WELL_FORMED(intake.size() == intake_.size());
-  for (std::size_t index = 0; index < intake_.size(); ++index) {
-    const Feed& feed = run_->feeds[run_->feeds.into(module_)[index]];
-    feed.decode(intake[index], open_.from - feed.reach, to - feed.reach, intake_[index]);
-  }
+  for (std::size_t index = 0; Inflow & inflow : intake_)
+    inflow.feed->decode(intake[index++], open_.from - inflow.reach, to - inflow.reach, inflow.ticks);
 }
 
 Tick Stepper::take_intake(std::size_t index, const Track& heard, const Track& own, Tick stop) {
-  const Feed& feed = run_->feeds[run_->feeds.into(module_)[index]];
-  Raster& intake = intake_[index];
+  Inflow& inflow = intake_[index];
+  Raster& intake = inflow.ticks;
   for (const Track* track : {&heard, &own}) {
-    if (intake.to() >= stop - feed.reach) break;
+    if (intake.to() >= stop - inflow.reach) break;
     if (track->end_from(intake.to()) == intake.to()) continue;
     // All that the block needs is taken, so that a long link's track is visited once for each frame.
-    track->read(intake.to(), open_.to() - feed.reach, [&](Track::Values values) {
-      feed.kind == Feed::Kind::kLink && !values.empty()
-          ? intake.push_within(unpacked(values, unpacked_), feed.senders)
-          : intake.push(values);
+    track->read(intake.to(), open_.to() - inflow.reach, [&](Track::Values values) {
+      if (inflow.is_link && !values.empty()) values = fired_within(unpacked(values, unpacked_), inflow.hull);
+      inflow.is_link && !values.empty() ? intake.push_within(values, inflow.feed->senders)
+                                        : intake.push(values);
       return true;
     });
   }
-  return intake.to() + feed.reach;
+  return intake.to() + inflow.reach;
 }
 
 // Raster::at is the causal check: it refuses a tick that no frame has vouched for.
 void Stepper::prepare_intake(Tick tick) {
-  const std::size_t links = wiring_.incoming.size();
-  for (std::size_t index = 0; index < intake_.size(); ++index) {
-    const Tick sent = tick - run_->feeds[run_->feeds.into(module_)[index]].reach;
-    if (index < links) {
-      const auto neurons = intake_[index].at(sent);
-      step_intake_.links[index].sent = sent;
-      step_intake_.links[index].neurons.assign(neurons.begin(), neurons.end());
+  LinkSpikes* link = step_intake_.links.data();
+  std::vector<float>* sample = step_intake_.samples.data();
+  for (const Inflow& inflow : intake_) {
+    const Tick sent = tick - inflow.reach;
+    if (inflow.is_link) {
+      const auto neurons = inflow.ticks.at(sent);
+      link->sent = sent;
+      link++->neurons.assign(neurons.begin(), neurons.end());
     } else {
-      step_intake_.samples[index - links] = intake_[index].floats_at(sent);
+      *sample++ = inflow.ticks.floats_at(sent);
     }
   }
 }
@@ -228,7 +242,9 @@ void Stepper::record() {
   }
 
   std::uint64_t link_spikes = 0;
-  for (const auto& ranges : tract_ranges_) link_spikes += count_within(output_.fired, ranges);
+  if (const auto leaving = fired_within(output_.fired, tract_hull_); !leaving.empty()) {
+    for (const NeuronRange range : tract_ranges_) link_spikes += fired_within(leaving, range).size();
+  }
   open_.spikes.push_back(output_.fired.size());
   open_.link_spikes.push_back(link_spikes);
   open_.synaptic_events.push_back(output_.synaptic_events);
@@ -240,9 +256,7 @@ void Stepper::record() {
 }
 
 void Stepper::project(std::span<const NeuronId> fired) {
-  projected.push(packed(
-      {std::ranges::lower_bound(fired, projecting_.first), std::ranges::lower_bound(fired, projecting_.last)},
-      bitmap_));
+  projected.push(packed(fired_within(fired, projecting_), bitmap_));
 }
 
 void Stepper::cut_stub() {
@@ -258,11 +272,10 @@ void Stepper::cut_stub() {
   block->digest = record.digest;
   block->record = encode_record_block(record);
   block->unrecorded = padded(unrecorded_);
-  for (std::size_t index = 0; index < intake_.size(); ++index) {
-    const Feed& feed = run_->feeds[run_->feeds.into(module_)[index]];
-    Raster taken(intake_[index].from());
-    taken.extend(intake_[index], tick() - feed.reach);
-    block->intake.push_back(feed.encode(taken));
+  for (const Inflow& inflow : intake_) {
+    Raster taken(inflow.ticks.from());
+    taken.extend(inflow.ticks, tick() - inflow.reach);
+    block->intake.push_back(inflow.feed->encode(taken));
   }
   block->spikes.resize(kBlockTicks);
   block->link_spikes.resize(kBlockTicks);
@@ -274,9 +287,8 @@ void Stepper::close_block() {
   const std::vector<Digest> state{engine_->digest()};
   record_.spikes = encode_spikes(recorded_, width_);
   open_.unrecorded = encode_spikes(unrecorded_, width_);
-  for (std::size_t index = 0; const FeedId feed : run_->feeds.into(module_)) {
-    open_.intake.push_back(run_->feeds[feed].encode(intake_[index++]));
-  }
+  open_.intake.reserve(intake_.size());
+  for (const Inflow& inflow : intake_) open_.intake.push_back(inflow.feed->encode(inflow.ticks));
   for (const ByteView part : {bytes_of(state), bytes_of(record_.spikes), bytes_of(open_.unrecorded),
                               bytes_of(record_.probes), bytes_of(record_.actuators)}) {
     digest_ = hash(part, digest_);

@@ -62,6 +62,15 @@ class Stepper {
   PageFilePtr page;               // likewise
 
  private:
+  // One of Feeds::into, with what each tick needs of it side by side: small modules find nothing in cache.
+  struct Inflow {
+    Raster ticks;  // of the open block
+    const Feed* feed;
+    Tick reach;
+    bool is_link;
+    NeuronRange hull;  // around a link's senders
+  };
+
   void open_block();
   void take_logged(const std::vector<Bytes>& intake, Tick to);
   void prepare_intake(Tick tick);
@@ -81,7 +90,8 @@ class Stepper {
   const ModuleWiring& wiring_;
   // These count spikes, of which a neuron has one for each step.
   const NeuronId width_;
-  std::vector<std::vector<NeuronRange>> tract_ranges_;
+  std::vector<NeuronRange> tract_ranges_;  // of all tracts, so they may overlap
+  NeuronRange tract_hull_;
   std::vector<NeuronRange> recorded_ranges_;
   std::vector<NeuronRange> unrecorded_ranges_;
   NeuronRange projecting_;  // around all senders
@@ -100,7 +110,7 @@ class Stepper {
   std::vector<std::uint32_t> bitmap_;
 
   Digest digest_ = 0;
-  std::vector<Raster> intake_;
+  std::vector<Inflow> intake_;
   Raster recorded_;
   Raster unrecorded_;
   RecordBlock record_;

@@ -64,10 +64,6 @@ void Track::store(Values values) {
   end_at(to() + 1, 0);
 }
 
-void Track::extend(const Raster& raster) {
-  while (to() < raster.to()) push(raster.at(to()));
-}
-
 void Track::drop_before(Tick tick) {
   if (tick > to()) return reset(tick);
   if (tick > from()) from_ = tick;

@@ -36,8 +36,16 @@ class alignas(64) Track {
   void push(Values values);
   // Adds empty ticks up to `end`.
   void pad_to(Tick end);
-  // Adds the ticks of `raster` from to() on.
-  void extend(const Raster& raster);
+  // Adds the ticks of `raster` from to() on, and those that are not empty as `convert` gives them.
+  template <class Convert = std::identity>
+  void extend(const Raster& raster, Convert convert = {}) {
+    for (Tick tick = to(); tick < raster.to(); ++tick) {
+      if (raster.at(tick).empty()) continue;
+      if (to() < tick) pad_to(tick);
+      store(convert(raster.at(tick)));
+    }
+    if (to() < raster.to()) pad_to(raster.to());
+  }
   // Past to(), it becomes empty and begins there.
   void drop_before(Tick tick);
 
