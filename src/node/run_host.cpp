@@ -44,6 +44,8 @@ class RunTickHost final : public TickHost {
   void wake(unsigned threads) override { host_->wake(threads); }
   std::optional<unsigned> core() override { return host_->core(); }
   bool move_off(std::span<const unsigned> cores) override { return host_->move_off(cores); }
+  void defer_datagrams() override { host_->defer_datagrams(); }
+  Nanos deferred_for() override { return host_->deferred_for(); }
   void flush() override { host_->flush(); }
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override {
     host_->compute(rank, std::move(work), std::move(done));

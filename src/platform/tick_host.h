@@ -77,6 +77,12 @@ class TickHost {
   virtual void flush() = 0;
   // About how many bytes of them wait for the connection. For the receiving thread only.
   virtual std::size_t backlog(Peer to) = 0;
+
+  // These two are for the receiving thread as well. In a poll, the first says that the actor has no use for
+  // datagrams before the next. The host may then sleep through them, and the second says for how long it has
+  // left the one that is being received.
+  virtual void defer_datagrams() {}
+  virtual Nanos deferred_for() { return 0; }
 };
 
 }  // namespace myelin

@@ -97,7 +97,7 @@ Nanos Outlets::poll(Nanos now, Nanos latest) {
   Nanos wake = congested_.empty() ? latest : std::min(latest, now + kTickLength);
   // This comes first: a hold that begins later sees it, and an earlier one is seen below.
   sharing_->next_poll = wake;
-  if (const Nanos overdue = round_began_ + 2 * Sharing::kPatience; sharing_->round_end != 0) {
+  if (const Nanos overdue = round_began_ + kTimetableTicks * kTickLength; sharing_->round_end != 0) {
     if (now < overdue) wake = std::min(wake, overdue);
     if (now >= overdue && sharing_->round_end.exchange(0) != 0) moved();
   }

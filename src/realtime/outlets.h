@@ -21,6 +21,7 @@ class Outlets {
   // Says which modules are worth waiting for. Call it before waking threads. `gate` is the pacer's limit if
   // that lets a round's ticks through at a time, and otherwise 0.
   void expect(std::span<const std::shared_ptr<Pipeline>> pipelines, Tick gate, Nanos now);
+  bool in_round() const { return sharing_->round_end != 0; }
 
   // Call these in turn, and publish the audience between them if it is a new one.
   const std::shared_ptr<const Audience>& audience();

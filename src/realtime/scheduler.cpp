@@ -65,7 +65,8 @@ void Scheduler::receive(Peer from, const Message& message) {
   read_clock();
   if (!is_client(from)) ++context_->figures.received;
   if (const auto* frames = std::get_if<msg::Frames>(&message)) {
-    if (const auto round_trip = context_->round_trips.heard(from, *frames, now_))
+    const Nanos arrived = now_ - context_->host->deferred_for();
+    if (const auto round_trip = context_->round_trips.heard(from, *frames, arrived))
       context_->figures.round_trip.add(*round_trip);
     inlets_.receive(from, *frames);
     precedence_.receive(from, *frames, now_);
@@ -115,20 +116,37 @@ Nanos Scheduler::poll_runners(Tick limit) {
   return wake;
 }
 
+// Whether all copies keep time, and have their inputs up to the gate.
+bool Scheduler::is_supplied(Pacer::Gate gate) const {
+  const auto has_inputs = [&](const auto& pipeline) {
+    const Tick tick = pipeline->tick();
+    return tick + step_ >= gate.limit && std::max(tick, pipeline->input_until()) >= gate.limit;
+  };
+  return gate.moves_at <= now_ + step_ * kTickLength &&
+         (outlets_.in_round() || std::ranges::all_of(agenda_.pipelines, has_inputs));
+}
+
 Nanos Scheduler::poll() {
   read_clock();
   step_ = ticks_at_a_time();
-  const auto [limit, gate_moves_at] = Pacer(context_->run->options, agenda_.view).gate(now_, step_);
-  const Nanos look_again = poll_runners(limit);
+  Pacer::Gate gate = Pacer(context_->run->options, agenda_.view).gate(now_, step_);
+  Nanos look_again = poll_runners(gate.limit);
+  if (agenda_.pipelines.empty()) gate.moves_at = kNever;
   const std::shared_ptr<const Audience>& audience = outlets_.audience();
   if (std::exchange(agenda_changed_, false) || audience != agenda_.audience) {
     agenda_.audience = audience;
     context_->publish(agenda_);
   }
   const unsigned threads = survey(agenda_, UINT_MAX, now_).threads_wanted();
-  outlets_.expect(agenda_.pipelines, step_ == kTimetableTicks && gate_moves_at != kNever ? limit : 0, now_);
+  outlets_.expect(agenda_.pipelines, step_ == kTimetableTicks && gate.moves_at != kNever ? gate.limit : 0,
+                  now_);
   if (threads > 0) context_->host->wake(threads);
-  const Nanos wake = outlets_.poll(now_, std::min({gate_moves_at, look_again, inlets_.poll()}));
+  // Waking for a datagram costs several times as much as reading it.
+  if (is_supplied(gate)) {
+    context_->host->defer_datagrams();
+    look_again = kNever;
+  }
+  const Nanos wake = outlets_.poll(now_, std::min({gate.moves_at, look_again, inlets_.poll()}));
   context_->expect_poll(std::max(wake, now_));
   return wake;
 }

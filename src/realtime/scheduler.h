@@ -36,6 +36,7 @@ class Scheduler final : public TickActor {
   Runner& runner_of(ModuleId module);
   void read_clock();
   Tick ticks_at_a_time() const;
+  bool is_supplied(Pacer::Gate gate) const;
   Nanos poll_runners(Tick limit);
 
   const std::shared_ptr<TickContext> context_;

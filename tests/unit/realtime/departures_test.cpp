@@ -104,7 +104,7 @@ TEST_F(Departures, ARoundIsSentByItsLastModuleOrWhenItIsOverdue) {
   EXPECT_EQ(compute(1, 33), 2);
   sharing().round_end = 36;
   EXPECT_EQ(compute(0, 36), 0);
-  EXPECT_LE(next_poll, 2 * kTickLength);
+  EXPECT_LE(next_poll, 3 * kTickLength);
   EXPECT_EQ(poll_after(next_poll), 1);
 }
 
