@@ -2,116 +2,117 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "control/memory_budget.h"
+#include "control/reserves.h"
 #include "control/time_outs.h"
+#include "protocol/pages.h"
 
 namespace myelin {
 namespace {
 
 constexpr Tick kTellingLag = kDefaultLead / kTickLength;
 constexpr Nanos kLongestBurst = 2 * kSecond;
+// A run that has been on time for so long has caught up.
+constexpr Nanos kShortestStay = kSecond / 2;
+// Without a burst, a node must have had too much to do for so long.
+constexpr Nanos kLasting = 250 * kMillisecond;
+// For a new leader to get a checkpoint and catch up.
+constexpr Nanos kTimeToJoinIn = 400 * kMillisecond;
 // A node that does not answer counts as so many times slower.
 constexpr double kSilentSlowdown = 1000;
 
 }  // namespace
 
-// kNoNode if no copy is known to compute.
-NodeId LeadPlanner::furthest(ModuleId module) const {
-  std::pair<Tick, NodeId> found{-1, kNoNode};
+// Null unless it has computed a tick.
+const CopyStatus* LeadPlanner::at_work(ModuleId module, NodeId node) const {
+  const CopyStatus* status = answers(node) ? detector_.status(module, node) : nullptr;
+  return status != nullptr && status->tick_cost > 0 ? status : nullptr;
+}
+
+// Against a usual node. What the host takes of an idle one shows only once it is busy, as it was in the
+// survey.
+double LeadPlanner::slowness(NodeId node) const {
+  if (!answers(node)) return kSilentSlowdown;
+  const NodeSpec& spec = context_.run->nodes[node];
+  const double stolen = detector_.meter(node).service_ms() > 0 ? 0 : std::min(spec.conditions.stolen, 0.9F);
+  const double measured = detector_.slowdown(node);
+  return std::max(measured > 1 ? measured : 0, 1 / (spec.speed * (1 - stolen)));
+}
+
+void LeadPlanner::measure_module(ModuleId module, Costs& costs) const {
+  std::optional<double> work;
+  std::pair<Tick, NodeId> furthest{kMaxTick, kNoNode};
   for (const Holder& holder : context_.placement.holders[module]) {
-    const CopyStatus* status = answers(holder.node) ? detector_.status(module, holder.node) : nullptr;
-    if (status != nullptr && status->tick_cost > 0) found = std::max(found, {status->computed, holder.node});
-  }
-  return found.second;
-}
-
-// By node, against a usual one. The gauge needs two copies to have done the same ticks, which in a burst
-// takes too long. So a node also counts as slow if its ticks cost far more than a twin's earlier ones of this
-// overload. That may be a rise in activity instead, but a wrong lead costs little.
-std::vector<double> LeadPlanner::slowness() const {
-  constexpr Tick kTicksInACost = 4;
-  constexpr Tick kLongestGap = 4 * kBlockTicks;
-  constexpr double kFarMore = 1.6;
-  const std::vector<NodeSpec>& nodes = context_.run->nodes;
-  std::vector<double> own(nodes.size());
-  std::vector<double> twins(nodes.size());
-  for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
-    const NodeId node = furthest(module);
-    if (node == kNoNode) continue;
-    const CopyStatus& first = *detector_.status(module, node);
-    Nanos least = first.tick_cost;
-    for (const Holder& holder : context_.placement.holders[module]) {
-      const CopyStatus* other = detector_.status(module, holder.node);
-      if (other != nullptr && other->tick_cost > 0 &&
-          other->computed >= std::max(overloaded_from_ + kTicksInACost, first.computed - kLongestGap))
-        least = std::min(least, other->tick_cost);
+    const std::optional<Tick> lag = detector_.lag(module, holder.node);
+    if (!lag || !answers(holder.node)) continue;
+    furthest = std::min(furthest, {*lag, holder.node});
+    costs.all_nodes_late &= *lag > kTellingLag;
+    // A stall only ever adds to a cost, so the least counts.
+    if (const CopyStatus* status = at_work(module, holder.node); status != nullptr && !status->follows) {
+      const double here = static_cast<double>(status->tick_cost) / kTickLength / slowness(holder.node);
+      if (status->live || !holder.helps) work = std::min(here, work.value_or(here));
     }
-    own[node] += static_cast<double>(first.tick_cost);
-    twins[node] += static_cast<double>(least);
   }
-  std::vector<double> found(nodes.size());
-  for (NodeId node = 0; node < nodes.size(); ++node) {
-    const double measured =
-        std::max(own[node] > kFarMore * twins[node] ? own[node] / twins[node] : 1, detector_.slowdown(node));
-    found[node] =
-        !answers(node) ? kSilentSlowdown : std::max(measured > 1 ? measured : 0, 1.0 / nodes[node].speed);
-  }
-  return found;
+  costs.work[module] = work.value_or(costs.work[module]);
+  if (furthest.second == kNoNode) return;
+  costs.lateness = std::max(costs.lateness, furthest.first);
+
+  NodeId& leader = costs.leaders[module];
+  const CopyStatus* meant = at_work(module, leader);
+  const bool is_joining_in =
+      context_.placement.leaders.contains(module) && context_.now < planned_at_ + kTimeToJoinIn;
+  if (meant == nullptr || !meant->follows || is_joining_in) return;
+  costs.overtaken[leader] = true;
+  leader = furthest.second;
 }
 
-LeadPlanner::Costs LeadPlanner::measure() const {
+LeadPlanner::Costs LeadPlanner::measure() {
   const Blueprint& run = *context_.run;
-  Costs costs{.work = run.plan.work};
-  const std::vector<double> slower = slowness();
+  Costs costs{.work = work_.empty() ? run.plan.work : work_,
+              .loads = std::vector<double>(run.nodes.size()),
+              .leaders = leading_holders(run, context_.placement, run.wiring.links),
+              .overtaken = std::vector<bool>(run.nodes.size())};
   for (NodeId node = 0; node < run.nodes.size(); ++node)
-    costs.load_of_thread.push_back(slower[node] / run.nodes[node].threads);
-  std::vector<double> loads(run.nodes.size());
+    costs.load_of_thread.push_back(slowness(node) / run.nodes[node].threads);
+  for (ModuleId module = 0; module < costs.work.size(); ++module) measure_module(module, costs);
+  costs.subsides = smooth(costs.work);
   for (ModuleId module = 0; module < costs.work.size(); ++module) {
-    const std::vector<Holder>& holders = context_.placement.holders[module];
-    if (const NodeId node = furthest(module); node != kNoNode) {
-      const CopyStatus& status = *detector_.status(module, node);
-      costs.work[module] = static_cast<double>(status.tick_cost) / kTickLength / slower[node];
-      if (detector_.lag(module, node) > kTellingLag) costs.tick = std::max(costs.tick, status.computed);
-    }
-    Tick least_lag = kMaxTick;
-    for (const Holder& holder : holders) {
-      const std::optional<Tick> lag = detector_.lag(module, holder.node);
-      if (!lag || !answers(holder.node)) continue;
-      least_lag = std::min(least_lag, *lag);
-      costs.all_nodes_late &= *lag > kTellingLag;
-    }
-    if (least_lag < kMaxTick) costs.lateness = std::max(costs.lateness, least_lag);
-    for (const Holder& holder : std::span(holders).first(2)) {
-      if (holder.computes) loads[holder.node] += costs.work[module] / run.nodes[holder.node].power();
+    for (const Holder& holder : std::span(context_.placement.holders[module]).first(2)) {
+      if (!holder.computes) continue;
+      const double load = costs.loads[holder.node] += costs.work[module] * costs.load_of_thread[holder.node];
+      costs.bursts |= load > kOverload * slowness(holder.node) && costs.lateness > kTellingLag;
     }
   }
-  costs.overloaded = costs.lateness > kTellingLag && std::ranges::max(loads) > kOverload;
   return costs;
 }
 
-LeadBalance::Candidates LeadPlanner::candidates(Source last) const {
+LeadBalance::Candidates LeadPlanner::candidates(const Costs& costs, Source last) const {
   const Blueprint& run = *context_.run;
   const Placement& placement = context_.placement;
+  const auto has_time = [&](NodeId node) { return answers(node) && !costs.overtaken[node]; };
   std::vector<bool> busy(run.nodes.size());
   LeadBalance::Candidates found(placement.holders.size());
   for (ModuleId module = 0; module < found.size(); ++module) {
     for (const Holder& holder : placement.holders[module]) {
       if (holder.computes && !holder.helps) busy[holder.node] = true;
-      if (holder.computes && answers(holder.node)) found[module].push_back(holder.node);
+      if (holder.computes && has_time(holder.node)) found[module].push_back(holder.node);
     }
   }
   if (last == Source::kComputing || run.options.stay) return found;
   MemoryBudget memory(context_, detector_);
-  // The state of a module without a reserve is too large to be sent in time, or its nodes share their cores.
+  const std::vector<bool> poor = poor_machines(run.nodes);
+  // Without reserves, nodes share their cores. What a module has learnt is too much to be sent in time.
   for (const auto& [module, reserve] : placement.reserves) {
-    if (!run.model.module_of(module).nodes.empty()) continue;
+    if (learns(run, module) || !run.model.module_of(module).nodes.empty()) continue;
     for (NodeId node = 0; node < run.nodes.size(); ++node) {
       const bool is_called = node == reserve ? !busy[node] || last >= Source::kBusyReserves
                                              : !busy[node] && last == Source::kSpares;
-      if (is_called && answers(node) && detector_.sound(node) && !detector_.ever_slow(node) &&
+      if (is_called && !poor[node] && has_time(node) && detector_.sound(node) && !detector_.ever_slow(node) &&
           !context_.progress.is_draining(node) && std::ranges::count(found[module], node) == 0 &&
           !stays(placement.role(module, node)) && memory.fits(module, node))
         found[module].push_back(node);
@@ -125,16 +126,19 @@ Rebalancing LeadPlanner::share_out(const Costs& costs) const {
   constexpr std::array kSources{std::pair(Source::kComputing, 0.92), std::pair(Source::kIdleReserves, 0.92),
                                 std::pair(Source::kBusyReserves, 0.85), std::pair(Source::kSpares, 0.85)};
   const Blueprint& run = *context_.run;
-  const std::vector<NodeId> before = leading_holders(run, context_.placement);
+  const std::vector<NodeId>& before = costs.leaders;
   LeadBalance best(costs.work, costs.load_of_thread, before);
+  const double pace_before = best.pace();
   for (const auto& [source, gain] : kSources) {
     // Where all have too much to do for good, a further copy on a busy node only adds to it.
-    if (source >= Source::kBusyReserves && context_.now > overloaded_since_ + kLongestBurst) break;
+    if (source >= Source::kBusyReserves && context_.now > pressed_since_ + kLongestBurst) break;
     LeadBalance next = best;
-    next.spread(candidates(source));
+    next.spread(candidates(costs, source));
     if (next.pace_with_changes() < gain * best.pace_with_changes()) best = std::move(next);
   }
 
+  spdlog::debug("plan: pace {:.1f} to {:.1f}, threads count {:.2f}", pace_before, best.pace(),
+                fmt::join(costs.load_of_thread, " "));
   Rebalancing shared;
   MemoryBudget memory(context_, detector_);
   std::map<NodeId, std::vector<std::string>> helped;
@@ -178,15 +182,33 @@ bool LeadPlanner::is_safe_without_helpers(ModuleId module) const {
          });
 }
 
-Rebalancing LeadPlanner::stand_down(bool overloaded, bool helpers_too) const {
+// A helper leads on until a holder has caught up that has time for all its copies.
+NodeId LeadPlanner::leader_after(ModuleId module, NodeId leader, const Costs& costs) const {
+  if (costs.bursts || leader == kNoNode) return leader;
+  const bool on_time = context_.now > late_at_ + kShortestStay;
+  const Holder* present = context_.placement.find(module, leader);
+  if (present == nullptr || !present->helps) return on_time ? kNoNode : leader;
+  for (const NodeId node : context_.placement.staying(module)) {
+    const CopyStatus* status = at_work(module, node);
+    if (status != nullptr && status->live && !status->follows &&
+        costs.loads[node] <= (on_time ? 1 : kFullLoad))
+      return on_time ? kNoNode : node;
+  }
+  return leader;
+}
+
+Rebalancing LeadPlanner::stand_down(const Costs& costs) const {
   const Placement& placement = context_.placement;
+  // In a burst, one whose lead has gone elsewhere may yet overtake a slower copy. But they must not pile up.
+  const bool helpers_too = !costs.bursts || context_.now > pressed_since_ + kLongestBurst;
   Rebalancing released;
   for (ModuleId module = 0; module < placement.holders.size(); ++module) {
     const auto chosen = placement.leaders.find(module);
     const NodeId leader = chosen == placement.leaders.end() ? kNoNode : chosen->second;
     if (placement.extras(module).empty() && leader == kNoNode) continue;
-    entry::Move move{
-        .module = module, .holders = placement.holders[module], .leader = overloaded ? leader : kNoNode};
+    entry::Move move{.module = module,
+                     .holders = placement.holders[module],
+                     .leader = leader_after(module, leader, costs)};
     const auto goes = [&](const Holder& holder) {
       return holder.helps && (context_.progress.is_draining(holder.node) ||
                               (helpers_too && holder.node != move.leader && !is_needed(module, holder.node)));
@@ -202,46 +224,41 @@ Rebalancing LeadPlanner::stand_down(bool overloaded, bool helpers_too) const {
   return released;
 }
 
-// Whether a quarter of the modules have just become far cheaper.
-bool LeadPlanner::subsides(const std::vector<double>& work) {
-  constexpr double kKeptInAReview = 0.8;
-  constexpr double kFarLess = 0.8;
-  recent_work_.resize(work.size());
+// Activity swings within a burst, and nodes report at different moments. Says whether a quarter of the
+// modules have just become far cheaper.
+bool LeadPlanner::smooth(std::vector<double>& work) {
+  constexpr double kKeptInAReview = 0.6;
+  constexpr double kFar = 2;
+  work_.resize(work.size());
   std::size_t fallen = 0;
-  for (ModuleId module = 0; double& recent : recent_work_) {
-    recent = std::max(work[module], kKeptInAReview * recent);
-    fallen += work[module++] < kFarLess * recent ? 1 : 0;
+  for (ModuleId module = 0; double& newest : work) {
+    const double before = work_[module++];
+    fallen += kFar * newest < before ? 1 : 0;
+    if (newest < kFar * before && before < kFar * newest) newest = std::lerp(newest, before, kKeptInAReview);
   }
+  work_ = work;
   return 4 * fallen >= work.size();
 }
 
 Rebalancing LeadPlanner::review() {
-  // A reserve fetches its tail anew once it has helped, which would slow a run that is catching up.
-  constexpr Nanos kShortestStay = kSecond;
-  constexpr Nanos kStayWhileLate = 8 * kSecond;
   const RunOptions& options = context_.run->options;
   if (!options.paced || options.copies != 2 || !context_.running()) return {};
   const Costs costs = measure();
   const Nanos now = context_.now;
-  const bool is_ending = subsides(costs.work);
-  if (!costs.overloaded) {
-    overloaded_since_ = kNever;
-    overloaded_from_ = kMaxTick;
-    return stand_down(false, now > overloaded_at_ + (costs.lateness > 0 ? kStayWhileLate : kShortestStay));
-  }
-  overloaded_at_ = now;
-  overloaded_since_ = std::min(overloaded_since_, now);
-  overloaded_from_ = std::min(overloaded_from_, costs.tick);
-  // Helpers whose leads have gone elsewhere must not pile up.
-  if (Rebalancing released = stand_down(true, now > overloaded_since_ + kLongestBurst);
-      !released.place.moves.empty())
-    return released;
+  if (costs.lateness > kTellingLag) late_at_ = now;
+  const bool pressed =
+      costs.bursts || (costs.lateness > kBlockTicks &&
+                       LeadBalance(costs.work, costs.load_of_thread, costs.leaders).pace() > kFullLoad);
+  if (std::exchange(bursts_, costs.bursts) != costs.bursts || !pressed) pressed_since_ = now;
+  if (Rebalancing released = stand_down(costs); !pressed || !released.place.moves.empty()) return released;
   // As a burst begins or ends, nodes whose last reports are from outside it would seem to have room.
-  if (now < next_plan_ || is_ending || (!costs.all_nodes_late && now < overloaded_since_ + kReportGap))
-    return {};
+  const Nanos wait = !costs.bursts ? kLasting : costs.all_nodes_late ? 0 : kReportGap;
+  if (now < next_plan_ || costs.subsides || now < pressed_since_ + wait) return {};
   Rebalancing shared = share_out(costs);
+  if (shared.place.moves.empty()) return {};
+  planned_at_ = now;
   // The longer it lasts, the more likely a change only follows the noise.
-  if (!shared.place.moves.empty()) next_plan_ = now + std::max(kReportGap, (now - overloaded_since_) / 4);
+  next_plan_ = now + std::max(kReportGap, (now - pressed_since_) / 4);
   return shared;
 }
 

@@ -4,7 +4,7 @@
 
 namespace myelin {
 
-// Shares the work of an overloaded run out by measured speed. It chooses the copy of each module that goes
+// Shares the work of a late run out by measured speed. It chooses the copy of each module that goes
 // first, and calls other nodes to compute a third one, as helpers, for as long as that makes the run quicker.
 class LeadPlanner {
  public:
@@ -18,31 +18,37 @@ class LeadPlanner {
   struct Costs {
     std::vector<double> work;            // by module
     std::vector<double> load_of_thread;  // by node
-    Tick tick = 0;                       // the furthest that a late module has reached
+    std::vector<double> loads;           // by node: of all the copies that it is meant to compute
+    std::vector<NodeId> leaders;         // by module: the copy that in fact goes first, or soon will
+    std::vector<bool> overtaken;         // by node: it has more to lead than it can
     Tick lateness = 0;                   // of the latest module
     bool all_nodes_late = true;
-    bool overloaded = false;
+    bool bursts = false;
+    bool subsides = false;
   };
   // Each takes longer to join in than the one before.
   enum class Source : std::uint8_t { kComputing, kIdleReserves, kBusyReserves, kSpares };
 
   bool answers(NodeId node) const { return detector_.up(node) && !detector_.overdue(node); }
-  NodeId furthest(ModuleId module) const;
-  std::vector<double> slowness() const;
-  Costs measure() const;
-  bool subsides(const std::vector<double>& work);
-  LeadBalance::Candidates candidates(Source last) const;
+  const CopyStatus* at_work(ModuleId module, NodeId node) const;
+  double slowness(NodeId node) const;
+  void measure_module(ModuleId module, Costs& costs) const;
+  Costs measure();
+  bool smooth(std::vector<double>& work);
+  LeadBalance::Candidates candidates(const Costs& costs, Source last) const;
   Rebalancing share_out(const Costs& costs) const;
   bool is_needed(ModuleId module, NodeId helper) const;
   bool is_safe_without_helpers(ModuleId module) const;
-  Rebalancing stand_down(bool overloaded, bool helpers_too) const;
+  NodeId leader_after(ModuleId module, NodeId leader, const Costs& costs) const;
+  Rebalancing stand_down(const Costs& costs) const;
 
   const RunContext& context_;
   const FailureDetector& detector_;
-  Nanos overloaded_since_ = kNever;
-  Tick overloaded_from_ = kMaxTick;
-  std::vector<double> recent_work_;  // by module: the most of the last few reviews
-  Nanos overloaded_at_ = context_.now;
+  bool bursts_ = false;
+  Nanos pressed_since_ = context_.now;  // since then, some node has had too much to lead
+  std::vector<double> work_;            // by module, over the last few reviews
+  Nanos planned_at_ = INT64_MIN;
+  Nanos late_at_ = context_.now;
   Nanos next_plan_ = 0;
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "control/memory_budget.h"
+#include "placement/delays.h"
+#include "protocol/pages.h"
 
 namespace myelin {
 namespace {
@@ -12,6 +14,21 @@ constexpr int kBurdenOfCopy = 2;
 constexpr int kBurdenOfMember = 6;
 // Reserves of one holder's modules are all needed at once, and then share a wire and a disk.
 constexpr int kBurdenOfSameHolder = 3;
+
+// By node: the neurons of the reserves that it could still take if it is idle. Its threads are worth most in
+// a burst, so it comes first until about 6 MB/s of its wire are taken.
+std::vector<std::int64_t> idle_room(const RunContext& context) {
+  constexpr std::int64_t kMostNeurons = 600'000;
+  std::vector<std::int64_t> room(context.run->nodes.size(), kMostNeurons);
+  for (const std::vector<Holder>& holders : context.placement.holders) {
+    for (const Holder& holder : holders) {
+      if (holder.computes && !holder.helps) room[holder.node] = 0;
+    }
+  }
+  for (const auto& [module, node] : context.placement.reserves)
+    room[node] -= context.run->model.part(module).neurons.size();
+  return room;
+}
 
 std::vector<int> burdens(const RunContext& context) {
   std::vector<int> burden(context.run->nodes.size());
@@ -24,6 +41,15 @@ std::vector<int> burdens(const RunContext& context) {
 }
 
 }  // namespace
+
+std::vector<bool> poor_machines(const std::vector<NodeSpec>& nodes) {
+  constexpr double kNotableMs = 0.5;
+  const double most_ms =
+      std::max(usual_conditions(nodes).value_or(Conditions{}).round_trip_ms / 4.0, kNotableMs);
+  std::vector<bool> poor;
+  for (const double extra_ms : extra_delays(nodes)) poor.push_back(extra_ms > most_ms);
+  return poor;
+}
 
 entry::Place choose_reserves(const RunContext& context, const FailureDetector& detector) {
   entry::Place place;
@@ -42,7 +68,9 @@ entry::Place choose_reserves(const RunContext& context, const FailureDetector& d
   };
 
   MemoryBudget memory(context, detector);
+  const std::vector<bool> poor = poor_machines(nodes);
   std::vector<int> burden = burdens(context);
+  std::vector<std::int64_t> room = idle_room(context);
   std::map<NodeId, std::vector<NodeId>> chosen_for;  // by holder
   for (ModuleId module = 0; module < placement.holders.size(); ++module) {
     const Homes staying = placement.staying(module);
@@ -52,10 +80,12 @@ entry::Place choose_reserves(const RunContext& context, const FailureDetector& d
     for (const NodeId holder : staying) {
       for (const NodeId node : chosen_for[holder]) cost[node] += kBurdenOfSameHolder;
     }
+    const std::int64_t neurons = context.run->model.part(module).neurons.size();
+    const bool gets_helpers = !learns(*context.run, module);
     // Only one in a third zone can stand in for either holder.
     const auto rank = [&](NodeId node) {
       return std::tuple(domains.lost_with(node, staying), node != present, !memory.fits(module, node),
-                        cost[node]);
+                        poor[node], gets_helpers && room[node] < neurons, cost[node]);
     };
     NodeId best = kNoNode;
     for (NodeId node = 0; node < nodes.size(); ++node) {
@@ -65,6 +95,7 @@ entry::Place choose_reserves(const RunContext& context, const FailureDetector& d
     place.moves.push_back({.module = module, .holders = placement.holders[module], .reserve = best});
     if (best == kNoNode) continue;
     ++burden[best];
+    room[best] -= neurons;
     for (const NodeId holder : staying) chosen_for[holder].push_back(best);
   }
   return place;

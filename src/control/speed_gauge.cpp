@@ -2,52 +2,43 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 
 #include "control/time_outs.h"
 
 namespace myelin {
+namespace {
+
+double weight_after(Nanos age) { return std::exp2(-static_cast<double>(age) / kReportGap); }
+
+}  // namespace
 
 void SpeedGauge::see(NodeId node, const msg::Report& report, Nanos now) {
-  constexpr std::size_t kKept = 32;  // about a second's, which is more than a copy trails by
   for (const auto& [status, blocks] : report.copies) {
     if (status.computed < 0 || status.tick_cost <= 0) continue;
-    Samples& samples = modules_[status.module][node];
-    if (!samples.empty() && status.computed < samples.back().tick) samples.clear();
-    if (!samples.empty() && status.computed == samples.back().tick) {
-      samples.back().live &= status.live;
-      continue;
-    }
-    samples.push_back({status.computed, status.tick_cost, now, status.live});
-    if (samples.size() > kKept) samples.pop_front();
+    Sample& sample = modules_[status.module][node];
+    if (status.computed == sample.tick) continue;
+    const double kept = sample.tick < 0 ? 0 : std::min(weight_after(now - sample.seen_at), 0.5);
+    sample = {status.computed, std::lerp(static_cast<double>(status.tick_cost), sample.cost, kept),
+              std::lerp(static_cast<double>(status.tick_events) + 1, sample.events, kept), now};
   }
 }
 
-// kNever unless the copy was seen on both sides of that tick.
-Nanos SpeedGauge::most_cost_at(const Samples& samples, Tick tick) {
-  const auto after = std::ranges::lower_bound(samples, tick, {}, &Sample::tick);
-  if (after == samples.begin() || after == samples.end() || !std::prev(after)->live) return kNever;
-  return std::max(std::prev(after)->cost, after->cost);
-}
-
 std::vector<double> SpeedGauge::slowdowns(std::size_t nodes, Nanos now) const {
-  constexpr double kHalfLife = kReportGap;
-  constexpr Nanos kOldest = 8 * kReportGap;
+  // A slow node soon computes nothing in a burst, and must not then pass for a quick one.
+  constexpr Nanos kOldest = 2 * kSecond;
   std::vector<double> own(nodes);
   std::vector<double> others(nodes);
   for (const auto& [module, copies] : modules_) {
-    for (const auto& [node, samples] : copies) {
-      for (const Sample& sample : std::views::reverse(samples)) {
-        if (sample.seen_at + kOldest < now) break;
-        Nanos least = kNever;
-        for (const auto& [other, theirs] : copies) {
-          if (other != node) least = std::min(least, most_cost_at(theirs, sample.tick));
-        }
-        if (least == kNever) continue;
-        const double weight = std::exp2(static_cast<double>(sample.seen_at - now) / kHalfLife);
-        own[node] += weight * static_cast<double>(sample.cost);
-        others[node] += weight * static_cast<double>(least);
+    for (const auto& [node, sample] : copies) {
+      double least = INFINITY;
+      for (const auto& [other, theirs] : copies) {
+        // Only a part of the cost grows with the events, so this errs in the node's favour.
+        if (other != node && now < theirs.seen_at + kOldest)
+          least = std::min(least, theirs.cost * std::max(sample.events / theirs.events, 1.0));
       }
+      if (std::isinf(least) || now >= sample.seen_at + kOldest) continue;
+      own[node] += weight_after(now - sample.seen_at) * sample.cost;
+      others[node] += weight_after(now - sample.seen_at) * least;
     }
   }
   std::ranges::transform(own, others, own.begin(), [](double here, double there) {

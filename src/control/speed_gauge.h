@@ -1,14 +1,13 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "protocol/messages.h"
 
 namespace myelin {
 
-// Compares machines by what the same ticks of the same modules cost them. That needs no clock, so it also
-// works while all are late, and while one copy is still in a burst that another has left.
+// Compares machines by what the same modules cost them, allowing for the synaptic events that each had. That
+// needs no clock, so it also works while all are late, and while only one copy is computing a burst.
 class SpeedGauge {
  public:
   void see(NodeId node, const msg::Report& report, Nanos now);
@@ -17,16 +16,13 @@ class SpeedGauge {
 
  private:
   struct Sample {
-    Tick tick;
-    Nanos cost;
-    Nanos seen_at;
-    bool live;  // otherwise the copy may have gone on from a checkpoint, and skipped the next ticks
+    Tick tick = -1;
+    double cost = 0;
+    double events = 0;
+    Nanos seen_at = 0;  // when it had last moved on
   };
-  using Samples = std::deque<Sample>;
 
-  static Nanos most_cost_at(const Samples& samples, Tick tick);
-
-  std::map<ModuleId, std::map<NodeId, Samples>> modules_;
+  std::map<ModuleId, std::map<NodeId, Sample>> modules_;
 };
 
 }  // namespace myelin

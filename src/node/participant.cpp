@@ -265,7 +265,7 @@ void Participant::poll_copies(Tick limit, bool memory_is_short) {
       continue;
     }
     const ModuleId module = copy->first;
-    if (copy->second.has_pages() && std::ranges::binary_search(reserved_, module)) {
+    if (std::ranges::binary_search(reserved_, module)) {
       reserves_.try_emplace(module, context_, module, log_.tail(module), copy->second.leave_pages());
     } else {
       copy->second.discard_files();

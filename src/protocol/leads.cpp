@@ -16,23 +16,71 @@ std::vector<ModuleId> heaviest_first(const std::vector<double>& work) {
   return order;
 }
 
-}  // namespace
+// By module: the first of those that share its holders and its short loops. No such group has over half of
+// a holder's work.
+std::vector<ModuleId> loop_groups(const Setup& setup, const Placement& placement,
+                                  std::span<const Link> links) {
+  constexpr Tick kShortLoop = 6;
+  constexpr double kAboutHalf = 0.55;
+  std::vector<double> work = setup.plan.work;
+  std::vector<ModuleId> groups(work.size());
+  std::iota(groups.begin(), groups.end(), 0);
+  std::map<NodeId, double> held;
+  for (const ModuleId module : groups) held[placement.holders[module][0].node] += work[module];
+  for (const Link& link : links) {
+    const auto [first, other] = std::minmax({groups[link.source], groups[link.target]});
+    if (link.reach_back == 0 || link.reach + link.reach_back > kShortLoop || first == other ||
+        placement.staying(first) != placement.staying(other) ||
+        work[first] + work[other] > kAboutHalf * held[placement.holders[first][0].node])
+      continue;
+    work[first] += work[other];
+    std::ranges::replace(groups, other, first);
+  }
+  return groups;
+}
 
-std::vector<NodeId> leading_holders(const Setup& setup, const Placement& placement) {
+struct Shares {
+  std::vector<NodeId> leaders;
+  double most_load = 0;
+};
+
+Shares share_groups(const Setup& setup, const Placement& placement, const std::vector<ModuleId>& groups) {
   // The tick path's setup lacks the nodes that have joined since.
   const auto power_of = [&](NodeId node) {
     return setup.nodes[node < setup.nodes.size() ? node : 0].power();
   };
-  std::vector<NodeId> leaders(placement.holders.size());
+  std::vector<double> work(groups.size());
+  for (ModuleId module = 0; const ModuleId group : groups)
+    work[group] += std::fmax(setup.plan.work[module++], 0);
+  Shares shares{std::vector<NodeId>(groups.size())};
   std::map<NodeId, double> led;
-  for (const ModuleId module : heaviest_first(setup.plan.work)) {
-    const double work = std::fmax(setup.plan.work[module], 0);
+  for (const ModuleId group : heaviest_first(work)) {
     const auto load_with_it = [&](const Holder& holder) {
-      return std::pair(!holder.computes, (led[holder.node] + work) / power_of(holder.node));
+      return std::pair(!holder.computes, (led[holder.node] + work[group]) / power_of(holder.node));
     };
-    leaders[module] = std::ranges::min(std::span(placement.holders[module]).first(2), {}, load_with_it).node;
-    led[leaders[module]] += work;
+    const Holder leader = std::ranges::min(std::span(placement.holders[group]).first(2), {}, load_with_it);
+    shares.leaders[group] = leader.node;
+    shares.most_load = std::max(shares.most_load, load_with_it(leader).second);
+    led[leader.node] += work[group];
   }
+  for (ModuleId module = 0; const ModuleId group : groups) shares.leaders[module++] = shares.leaders[group];
+  return shares;
+}
+
+}  // namespace
+
+double surge_of(const Plan& plan, ModuleId module, Nanos tick_cost) {
+  constexpr double kLeastWork = 0.01;
+  return static_cast<double>(tick_cost) / kTickLength / std::fmax(plan.work[module], kLeastWork);
+}
+
+std::vector<NodeId> leading_holders(const Setup& setup, const Placement& placement,
+                                    std::span<const Link> links) {
+  constexpr double kAsEven = 1.08;
+  const Shares singly = share_groups(setup, placement, loop_groups(setup, placement, {}));
+  const Shares by_loops = share_groups(setup, placement, loop_groups(setup, placement, links));
+  std::vector<NodeId> leaders =
+      (by_loops.most_load <= kAsEven * singly.most_load ? by_loops : singly).leaders;
   for (const auto& [module, node] : placement.leaders) {
     if (const Holder* holder = placement.find(module, node); holder != nullptr && holder->computes)
       leaders[module] = node;
@@ -87,8 +135,9 @@ bool LeadBalance::relieve(NodeId node, double limit, const Candidates& candidate
 
 void LeadBalance::spread(const Candidates& candidates) {
   constexpr double kLess = 0.99;
+  constexpr double kQuickEnough = 0.8 * kFullLoad;
   LeadBalance trial = *this;
-  for (std::size_t round = 0; round < 2 * leaders_.size(); ++round) {
+  for (std::size_t round = 0; round < 2 * leaders_.size() && trial.pace() > kQuickEnough; ++round) {
     const auto busiest = static_cast<NodeId>(std::ranges::max_element(trial.loads_) - trial.loads_.begin());
     std::vector<bool> tried(loads_.size());
     if (!trial.relieve(busiest, kLess * trial.pace(), candidates, tried)) return;

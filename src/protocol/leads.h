@@ -2,20 +2,25 @@
 // it, so the busiest node's share of these leads sets the pace.
 #pragma once
 
+#include "model/wiring.h"
 #include "protocol/state.h"
 
 namespace myelin {
 
 // Above this share of its threads, a node has too little left for its network and for catching up.
 inline constexpr double kFullLoad = 0.8;
-// From this load on, copies follow. Under a lesser one that does harm, since it cuts the loops within a node.
+// From this load on, a burst is shared out at once. A lesser one must first have lasted.
 inline constexpr double kOverload = 2;
 // A helper goes on only from a checkpoint that is no further than this behind the saved mark.
 inline constexpr Tick kFreshTicks = 4 * kBlockTicks;
 
+// How many times the module's planned work a tick has cost.
+double surge_of(const Plan& plan, ModuleId module, Nanos tick_cost);
+
 // By module: the placement's own choice, or else one that shares the planned work out. Every node comes to
-// the same result.
-std::vector<NodeId> leading_holders(const Setup& setup, const Placement& placement);
+// the same result. Modules that `links` join in a short loop have one leader, if the shares stay even.
+std::vector<NodeId> leading_holders(const Setup& setup, const Placement& placement,
+                                    std::span<const Link> links = {});
 
 class LeadBalance {
  public:
@@ -30,7 +35,8 @@ class LeadBalance {
   double pace() const { return std::ranges::max(loads_); }
   // The same, with what it costs to change from the first leaders: each new one has yet to catch up.
   double pace_with_changes() const;
-  // Hands on those leads that are worth it.
+  // Hands on those leads that are worth it. Well under a full load, the links set the pace and not the
+  // threads.
   void spread(const Candidates& candidates);
 
  private:

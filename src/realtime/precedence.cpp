@@ -20,6 +20,8 @@ constexpr Tick kLevel = 1;
 // The same once the burst is over. Giving way for less would cut the loops within a node again and again.
 constexpr Tick kNearlyLevel = kBlockTicks / 2;
 constexpr double kFarMore = 3;
+// Of the load that counts as lasting.
+constexpr Nanos kHalfLife = 20 * kMillisecond;
 
 }  // namespace
 
@@ -34,11 +36,8 @@ void Precedence::receive(NodeId from, const msg::Frames& frames, Nanos now) {
   if (frames.asks_how_far) to_tell_.try_emplace(from, false);
 }
 
-// How many times its planned work its ticks cost.
 double Precedence::surge(const Copy& copy) const {
-  constexpr double kLeastWork = 0.01;
-  return static_cast<double>(copy.tick_cost) / kTickLength /
-         std::fmax(context_.run->plan.work[copy.module], kLeastWork);
+  return surge_of(context_.run->plan, copy.module, copy.tick_cost);
 }
 
 // If all copies were level. A follower's cost may be that of a burst which the others have left.
@@ -72,7 +71,12 @@ Nanos Precedence::poll(std::span<const Copy> copies, Tick paced_limit, Nanos now
   const Blueprint& run = *context_.run;
   if (!run.options.paced) return kNever;
   const Placement& placement = *view_.placement;
-  const bool overloaded = load(copies) > kOverload;
+  const double newest = load(copies);
+  const double kept =
+      std::exp2(-std::abs(static_cast<double>(now - std::exchange(polled_at_, now))) / kHalfLife);
+  lasting_load_ = std::lerp(std::min(newest, kOverload), lasting_load_, kept);
+  const bool overloaded = newest > kOverload;
+  const bool full = overloaded || lasting_load_ > kFullLoad;
 
   bool any_asks = false;
   std::vector<std::tuple<bool, Tick, const Copy*>> waiting;
@@ -84,7 +88,8 @@ Nanos Precedence::poll(std::span<const Copy> copies, Tick paced_limit, Nanos now
     const bool gave_way = std::exchange(standing.turn, 0) > 0;
     const bool late = view_.running() && paced_limit - tick > kAskingGap;
     const Holder* own = late ? placement.find(module, context_.self) : nullptr;
-    if (own != nullptr && (gave_way || overloaded || own->helps || placement.leaders.contains(module)))
+    if (own != nullptr && (gave_way || overloaded || (full && paced_limit - tick > 2 * kBlockTicks) ||
+                           own->helps || placement.leaders.contains(module)))
       standing.catches_up_until = now + kSecond;
     if (own == nullptr || now >= standing.catches_up_until) {
       standing.catches_up_until = INT64_MIN;
@@ -93,13 +98,12 @@ Nanos Precedence::poll(std::span<const Copy> copies, Tick paced_limit, Nanos now
     }
 
     if (std::exchange(placement_version_, placement.version) != placement.version)
-      leaders_ = leading_holders(run, placement);
+      leaders_ = leading_holders(run, placement, run.wiring.links);
     const bool leads = leaders_[module] == context_.self;
     // Once there is time for both, two senders make up more of it than one.
-    const bool twin_has_it = !overloaded
-                                 ? *standing.ahead_by > (surge(copy) < kFarMore ? kNearlyLevel : kLevel)
-                             : leads ? *standing.ahead_by > kLevel
-                                     : standing.tick + kLevel >= tick;
+    const bool level_goes_first = leads || !full;
+    const Tick level = overloaded || surge(copy) >= kFarMore ? kLevel : kNearlyLevel;
+    const bool twin_has_it = level_goes_first ? *standing.ahead_by > level : standing.tick + kLevel >= tick;
     if (twin_has_it && now < standing.heard_at + kSilence) {
       waiting.emplace_back(!leads, -tick, &copy);
     } else {

@@ -58,6 +58,8 @@ class Precedence {
   std::vector<NodeId> leaders_;
   std::int64_t placement_version_ = -1;
   std::map<NodeId, bool> to_tell_;  // and whether to ask in return
+  double lasting_load_ = 0;
+  Nanos polled_at_ = 0;
   Nanos next_asking_ = INT64_MIN;
   Nanos next_trace_ = INT64_MIN;
 };

@@ -8,8 +8,6 @@
 namespace myelin::sim {
 namespace {
 
-constexpr Tick kBurstTicks = 110;
-constexpr int kStepsInBurst = 18;
 // It is watched for so long after it has caught up, and at most until this time.
 constexpr Tick kWatchedTicks = 2000;
 constexpr Nanos kLongestRun = 20 * kSecond;
@@ -34,8 +32,8 @@ void Trial::catch_up_after_burst() {
   Random& random = cluster_.random();
   const std::string& trouble = scenario_.name;
   const ModuleId modules = cluster_.setup().model.part_count();
-  const Tick from = random.between(800, 1100);
-  const Tick to = from + kBurstTicks;
+  const Tick from = cluster_.setup().model.stimuli.back().start;
+  const Tick to = cluster_.setup().model.stimuli.back().stop;
   const NodeId slow = random.below(2 * kMirrorPairs);
   const NodeId lost = (slow + 2 * random.between(1, kMirrorPairs - 1)) % (2 * kMirrorPairs);
   const bool has_slow_node = trouble.find("slow") != std::string::npos;
@@ -49,7 +47,7 @@ void Trial::catch_up_after_burst() {
   Stopwatch stopwatch(cluster_);
   std::map<std::pair<ModuleId, NodeId>, Tick> last_ticks;
   cluster_.on_step = [&](Cluster::Step step, TickOutput&) {
-    for (int more = 1; more < kStepsInBurst && step.tick >= from && step.tick < to; ++more)
+    for (int more = 1; more < kSurge && step.tick >= from && step.tick < to; ++more)
       step.finished = Machine::current()->spend_step();
     stopwatch.see(step);
     last_ticks[{step.module, step.node}] = step.tick;

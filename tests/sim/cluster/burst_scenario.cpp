@@ -11,19 +11,26 @@ namespace myelin::sim {
 namespace {
 
 constexpr NodeId kSpares = 2;
+constexpr Tick kBurstTicks = 110;
 constexpr double kCalmLoad = 0.5;
 constexpr std::array kTroubles{"sound", "slow", "very slow", "lost", "slow and lost"};
 
 // Each module has a loop of 2 ms with a neighbour on its machines, and longer links to many others.
 std::string lab_like_model(Random& random, ModuleId on_a_node) {
   const ModuleId modules = kMirrorPairs * on_a_node;
+  const Tick from = random.between(800, 1100);
   std::string text =
       "sensor = [{name = 'range', to = 'm0', channels = 2, gain = 0.1, deadline = 5, delay = 20}]\n";
   for (ModuleId module = 0; module < modules; ++module) {
     text += fmt::format(
-        "[[module]]\nname = 'm{}'\npopulation = [{{name = 'rest', size = 4000, cell = 'IF_curr_exp'}},\n"
-        "{{name = 'out', size = 4, cell = 'IF_curr_exp', params = {{i_offset = 1.5}}}}]\n",
-        module);
+        "[[module]]\nname = 'm{0}'\npopulation = [{{name = 'rest', size = 4000, cell = 'IF_curr_exp'}},\n"
+        "{{name = 'out', size = 4, cell = 'IF_curr_exp', params = {{i_offset = 1.5}}}},\n"
+        "{{name = 'driven', size = {1}, cell = 'IF_curr_exp', params = {{tau_refrac = 0}}}}]\n"
+        "[[stimulus]]\nto = 'm{0}.driven[0:1]'\ncurrent = 100\n"
+        "[[stimulus]]\nto = 'm{0}.driven'\ncurrent = 100\nstart = {2}\nstop = {3}\n"
+        "[[projection]]\nfrom = 'm{0}.driven'\nto = 'm{0}.rest'\nconnect = {{fixed_outdegree = 100}}\nweight "
+        "= 0.001\ndelay = 1\n",
+        module, kSurge, from, from + kBurstTicks);
     std::map<ModuleId, std::int64_t> delays;
     if (const ModuleId place = module % on_a_node; (place ^ 1U) < on_a_node)
       delays[module - place + (place ^ 1U)] = 2;

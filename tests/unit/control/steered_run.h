@@ -50,7 +50,8 @@ class SteeredRun : public ::testing::Test, protected LoneNode {
                                 .live = true,
                                 .durable = due - machine.disk_lag,
                                 .held = due,
-                                .tick_cost = cost}});
+                                .tick_cost = cost,
+                                .tick_events = static_cast<std::uint64_t>(1e6 * work[module])}});
       machine.stages.round_trip.add(machine.round_trip);
     }
     report.usage.stages = machine.stages;

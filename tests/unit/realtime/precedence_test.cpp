@@ -58,11 +58,25 @@ TEST_F(PrecedenceTest, ItFollowsPastTheBurstUntilItIsOnTime) {
 TEST_F(PrecedenceTest, AMomentOfOverloadIsForgottenInARunThatStaysLate) {
   twin_is_at(100);
   EXPECT_TRUE(eye_follows());
-  EXPECT_FALSE(eye_follows(0.9));
-  EXPECT_FALSE(eye_follows(0.9));
+  EXPECT_FALSE(eye_follows(0.7));
+  EXPECT_FALSE(eye_follows(0.7));
   now += 2 * kSecond;
   twin_is_at(110);
-  EXPECT_FALSE(eye_follows(0.9));
+  EXPECT_FALSE(eye_follows(0.7));
+}
+
+TEST_F(PrecedenceTest, TwinsShareALoadThatStaysNearlyFullWhileTheRunIsFarBehind) {
+  for (const Tick paced_limit : {120, 200}) {
+    now += 200 * kMillisecond;
+    twin_is_at(100);
+    EXPECT_EQ(eye_follows(0.9, paced_limit), paced_limit == 200);
+  }
+}
+
+TEST_F(PrecedenceTest, AfterABurstACopyThatIsAFewTicksBehindGoesFirstToo) {
+  twin_is_at(105);
+  EXPECT_TRUE(eye_follows());
+  EXPECT_FALSE(eye_follows(0.05));
 }
 
 TEST_F(PrecedenceTest, NobodyFollowsATwinThatIsBehindOrSilent) {
