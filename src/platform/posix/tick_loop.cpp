@@ -10,6 +10,9 @@
 namespace myelin::posix {
 namespace {
 
+// Many times what comes in a few ticks. A flood must not keep the actor from its poll.
+constexpr int kMostInboxes = 8;
+
 std::unique_ptr<PacketSocket> open_socket(const Endpoint& local) {
   try {
     return std::make_unique<PacketSocket>(local);
@@ -36,6 +39,7 @@ TickLoop::TickLoop(unsigned threads, const std::vector<unsigned>& cores, const E
       datagrams_(nodes, socket_ != nullptr, seed,
                  [this](Peer from, ByteView datagram) {
                    if (actor_ && actor_->receive(from, datagram)) return;
+                   prompt_until_ = now() + kSecond;
                    post_back([this, from, kept = Bytes(datagram.begin(), datagram.end())] {
                      node_thread_.receive(from, kept, std::nullopt);
                    });
@@ -60,10 +64,10 @@ void TickLoop::receive() {
     asleep_until_ = wake;
     const Nanos left = tasks_.empty() ? std::clamp<Nanos>(wake - now(), 0, kSecond) : 0;
     const timespec limit{left / kSecond, left % kSecond};
-    ::ppoll(events.data(), events.size(), &limit, nullptr);
+    ::ppoll(events.data(), defers_ ? 1 : events.size(), &limit, nullptr);
     asleep_until_ = 0;
     if (events[0].revents != 0) doorbell_.silence();
-    events[1].revents != 0 ? socket_->receive(inbox) : inbox.clear();
+    socket_ && (defers_ || events[1].revents != 0) ? socket_->receive(inbox) : inbox.clear();
   }
 }
 
@@ -72,6 +76,7 @@ bool TickLoop::receive_from_client(PacketInbox& inbox, std::size_t slot) {
   if (!header || !is_client(header->sender)) return false;
   const ByteView message = clients_.receive(header->sender, inbox[slot], inbox.sender(slot));
   if (message.empty()) return true;
+  prompt_until_ = now() + kSecond;
   // In this order, a stall between the two readings makes the packet seem later, never earlier.
   const Nanos age = inbox.age(slot);
   post_back([this, from = header->sender, kept = Bytes(message.begin(), message.end()),
@@ -79,12 +84,23 @@ bool TickLoop::receive_from_client(PacketInbox& inbox, std::size_t slot) {
   return true;
 }
 
-Nanos TickLoop::turn(PacketInbox& inbox) {
-  for (const std::function<void()>& task : tasks_.take()) task();
+void TickLoop::take_in(PacketInbox& inbox) {
   const Nanos began = now();
   for (std::size_t slot = 0; slot < inbox.size(); ++slot) {
+    deferred_for_ = defers_ ? inbox.age(slot) : 0;
     if (!receive_from_client(inbox, slot)) datagrams_.receive(inbox[slot], began);
   }
+  deferred_for_ = 0;
+}
+
+Nanos TickLoop::turn(PacketInbox& inbox) {
+  for (const std::function<void()>& task : tasks_.take()) task();
+  take_in(inbox);
+  for (int read = 1; defers_ && inbox.size() == PacketInbox::kSlots && read < kMostInboxes; ++read) {
+    socket_->receive(inbox);
+    take_in(inbox);
+  }
+  defers_ = false;
   const Nanos wake = actor_ ? actor_->poll() : kNever;
 
   const Nanos time = now();

@@ -41,12 +41,15 @@ class TickLoop final : public TickHost {
   void send(Peer to, Bytes datagram) override;
   void flush() override;
   std::size_t backlog(Peer to) override { return datagrams_.backlog(to); }
+  void defer_datagrams() override { defers_ = now() >= prompt_until_; }
+  Nanos deferred_for() override { return deferred_for_; }
 
  private:
   void post_by(Nanos time, std::function<void()> task);
   void send_packets(PacketBatch& packets);
   void receive();
   bool receive_from_client(PacketInbox& inbox, std::size_t slot);
+  void take_in(PacketInbox& inbox);
   Nanos turn(PacketInbox& inbox);
 
   const NodeThread node_thread_;
@@ -58,6 +61,9 @@ class TickLoop final : public TickHost {
   Doorbell doorbell_;
   std::atomic<Nanos> asleep_until_ = 0;  // the receiving thread, or 0
   std::atomic<bool> stopping_ = false;
+  bool defers_ = false;  // in the coming sleep
+  Nanos deferred_for_ = 0;
+  Nanos prompt_until_ = 0;  // since packets have lately come for the node's thread
 
   // Last, so that they end before anything that they use.
   ComputeThreads compute_threads_;

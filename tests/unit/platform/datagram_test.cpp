@@ -180,6 +180,38 @@ TEST_F(Datagrams, ArriveWhileTheThreadsOfBothNodesStandStill) {
   });
 }
 
+TEST_F(Datagrams, ThatTheActorDefersWaitForItsNextPollUnlessTheNodeHasUseForThem) {
+  struct Sleeper final : TickActor {
+    explicit Sleeper(TickHost& its_host) : host(its_host) {}
+    std::unique_ptr<TickWorker> make_worker(unsigned /*thread*/) override { return nullptr; }
+    bool receive(Peer /*from*/, ByteView /*datagram*/) override {
+      ++(host.deferred_for() > 0 ? deferred : prompt);
+      return keeps;
+    }
+    Nanos poll() override {
+      host.defer_datagrams();
+      return host.now() + 3 * kMillisecond;
+    }
+    TickHost& host;
+    std::atomic<bool> keeps = true;
+    std::atomic<int> deferred = 0;
+    std::atomic<int> prompt = 0;
+  };
+  start_receiver();
+  const auto sleeper = std::make_shared<Sleeper>(*receiver->host->tick_host());
+  receiver->host->tick_host()->drive(sleeper);
+  const auto send_until = [&](const std::atomic<int>& count) {
+    return eventually([&, enough = count + 5] {
+      sender.send_datagram(1, text("frame"));
+      for (const Bytes& packet : tap.take()) pass(packet);
+      return count >= enough;
+    });
+  };
+  EXPECT_TRUE(send_until(sleeper->deferred));
+  sleeper->keeps = false;
+  EXPECT_TRUE(send_until(sleeper->prompt));
+}
+
 TEST_F(Datagrams, AMalformedMessageClosesTheConnection) {
   start_receiver();
   settle();
