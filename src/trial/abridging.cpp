@@ -20,13 +20,16 @@ constexpr double kFewestKept = 20'000;
 double building_work(const Model& model, const ModuleWiring& wired) {
   constexpr double kShuffledWork = 3;
   constexpr double kStoredWork = 8;
+  constexpr double kLearningWork = 24;  // with the ticks that go before the timed ones
   double work = 0;
   for (const std::uint32_t index : wired.projections) {
     const Projection& projection = model.projections[index];
     const double each = projection.is_redrawn()              ? 1
                         : engine::Shuffle::suits(projection) ? kShuffledWork
                                                              : kStoredWork;
-    work += projection.synapses() * (projection.plasticity ? kStoredWork : each);
+    work += projection.synapses() * (projection.learns()     ? kLearningWork
+                                     : projection.plasticity ? kStoredWork
+                                                             : each);
   }
   return work;
 }

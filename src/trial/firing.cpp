@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <mutex>
 
 #include "engine/lockstep.h"
 #include "trial/miniature.h"
@@ -27,18 +28,32 @@ constexpr double kFarSmaller = 0.25;  // the volleys of a larger miniature are m
 // Shorter peaks are mostly absorbed by the lead, and in a miniature they are mostly chance.
 constexpr Tick kStretchTicks = 50;
 
+// A long trial of a large model is cut into *spans* that run side by side, since the ticks of one miniature
+// are too short to keep many threads busy. Each span begins early, to find the state of the one before.
+constexpr Tick kLeastSpanTicks = 2000;
+constexpr Tick kMostSpans = 4;
+constexpr Tick kSpanLeadIn = 300;
+// Two spans must fire about as much in the last of the ticks that they share.
+constexpr Tick kSeamTicks = 100;
+constexpr double kSeamRatio = 1.25;
+
+double bytes_of_all(const Model& model) {
+  const Wiring wiring(model);
+  double bytes = 0;
+  for (ModuleId module = 0; module < model.modules.size(); ++module)
+    bytes += expected_bytes(model, wiring, module);
+  return bytes;
+}
+
 double scale_for(const Model& model, Tick ticks) {
   double neurons = 0;
   double synapses = 0;
-  double bytes = 0;
   for (const ModuleSpec& module : model.modules) neurons += module.size();
   for (const Projection& projection : model.projections) synapses += projection.synapses();
-  const Wiring wiring(model);
-  for (ModuleId module = 0; module < model.modules.size(); ++module)
-    bytes += expected_bytes(model, wiring, module);
   const double wholes = std::max({1.0, neurons / kWholeNeurons, synapses / kWholeSynapses});
   const double length = std::clamp(static_cast<double>(ticks) / kUsualTicks, 1.0, std::min(wholes, kLongest));
-  return std::min({1 / std::sqrt(wholes * length), kMostWholes / (wholes * length), kMostBytes / bytes});
+  return std::min(
+      {1 / std::sqrt(wholes * length), kMostWholes / (wholes * length), kMostBytes / bytes_of_all(model)});
 }
 
 // Shrinking leaves the number of these, so a model with very many is followed for less long.
@@ -73,6 +88,13 @@ class Observer {
 
   bool has_begun() const { return !stretches_.empty(); }
 
+  void append(Observer later) {
+    if (ticks_ > 0) close_stretch();
+    std::ranges::move(later.stretches_, std::back_inserter(stretches_));
+    std::ranges::transform(weighted_spikes_, later.weighted_spikes_, weighted_spikes_.begin(), std::plus());
+    ticks_ = later.ticks_;
+  }
+
   Firing finish() && {
     if (ticks_ > 0) close_stretch();
     double all = 0;
@@ -99,39 +121,119 @@ class Observer {
   Tick ticks_ = 0;                       // in the last stretch, while it is open
 };
 
+struct Span {
+  std::vector<Window> windows;
+  Observer observer;
+  std::vector<double> spikes{0};  // before each of its ticks, and in all
+
+  double spikes_at_seam(std::size_t end) const { return spikes[end] - spikes[end - kSeamTicks]; }
+};
+
+// Not if activity outlasts its cause, as in an attractor. If time ran out, there is none to try again.
+bool continues(const Span& earlier, const Span& later) {
+  if (std::min(earlier.spikes.size(), later.spikes.size()) <= kLeastSpanTicks) return true;
+  const double one = earlier.spikes_at_seam(earlier.spikes.size() - 1);
+  const double other = later.spikes_at_seam(kSpanLeadIn);
+  return std::max(one, other) <= kSeamRatio * std::min(one, other);
+}
+
+class MiniatureRun {
+ public:
+  MiniatureRun(const Model& model, const Segments& segments, Parallel& parallel,
+               const std::function<void(double)>& tell, std::chrono::seconds longest)
+      : segments_(segments),
+        parallel_(parallel),
+        tell_(tell),
+        longest_(longest),
+        windows_(choose_windows(model, follow_for(model, segments))) {
+    for (const Window& window : windows_) (window.weight > 0 ? ticks_ : settling_) += window.ticks;
+    scale_ = scale_for(model, ticks_);
+    windows_.back().ticks += round_up(ticks_, kStretchTicks) - ticks_;
+    ticks_ = round_up(ticks_, kStretchTicks);
+    small_ = shrink(model, segments, std::vector(model.modules.size(), scale_));
+  }
+
+  Firing observe() {
+    std::vector<Span> spans = run_spans(span_count());
+    if (std::ranges::adjacent_find(spans, std::not_fn(continues)) != spans.end()) spans = run_spans(1);
+    for (Span& later : std::span(spans).subspan(1)) spans[0].observer.append(std::move(later.observer));
+    return std::move(spans[0].observer).finish();
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  Tick span_count() const {
+    if (scale_ >= kFarSmaller || ticks_ < 2 * kLeastSpanTicks ||
+        std::ranges::any_of(small_.model.projections, &Projection::learns))
+      return 1;
+    const auto fitting =
+        static_cast<Tick>(std::clamp<double>(kMostBytes / bytes_of_all(small_.model), 1, kMostSpans));
+    return std::min(ticks_ / kLeastSpanTicks, fitting);
+  }
+
+  std::vector<Span> run_spans(Tick count) {
+    const auto start_of = [&](Tick span) {
+      return settling_ + round_down(ticks_ * span / count, kStretchTicks);
+    };
+    std::vector<Span> spans;
+    for (Tick span = 0; span < count; ++span) {
+      const Tick start = start_of(span);
+      std::vector<Window> windows = windows_between(windows_, span == 0 ? 0 : start - kSpanLeadIn, start);
+      for (Window& window : windows) window.weight = 0;
+      std::ranges::copy(windows_between(windows_, start, start_of(span + 1)), std::back_inserter(windows));
+      spans.push_back({std::move(windows), Observer(segments_, small_)});
+    }
+    const Tick in_turn = (count + parallel_.width() - 1) / parallel_.width();
+    parallel_.for_each(spans.size(), [&](std::size_t index) { run(spans[index], longest_ / in_turn); });
+    return spans;
+  }
+
+  void run(Span& span, Clock::duration longest) {
+    Model model = small_.model;
+    splice(model, span.windows);
+    if (scale_ < kFarSmaller) spread_volleys(model);
+    Serial serial;
+    Lockstep run(model, {.fails_unless_finite = false}, scale_ < 1 ? parallel_ : serial, serial);
+    const Clock::time_point began = Clock::now();
+    // The modules of a smaller model stay in cache anyway.
+    std::vector outputs(scale_ < kFarSmaller && model.modules.size() > 1 ? run.stride() : 1, run.outputs());
+    for (const Window& window : span.windows) {
+      for (Tick tick = window.first; tick < window.first + window.ticks; ++tick) {
+        const Clock::duration spent = Clock::now() - began;
+        if (span.observer.has_begun() && spent >= longest) return;
+        const std::size_t slot = (span.spikes.size() - 1) % outputs.size();
+        if (slot == 0) run.step_many(outputs);
+        // With too little time to let the start die away, the start is what there is to go by.
+        const double weight = window.weight == 0 && 2 * spent >= longest ? 1 : window.weight;
+        if (weight > 0) span.observer.count(outputs[slot], tick, weight);
+        span.spikes.push_back(span.spikes.back());
+        for (const TickOutput& output : outputs[slot])
+          span.spikes.back() += static_cast<double>(output.fired.size());
+        const std::lock_guard lock(telling_);
+        tell_(std::min(1.0, ++ticks_done_ / static_cast<double>(ticks_)));
+      }
+    }
+  }
+
+  const Segments& segments_;
+  Parallel& parallel_;
+  const std::function<void(double)>& tell_;
+  const Clock::duration longest_;
+  std::vector<Window> windows_;
+  Tick settling_ = 0;
+  Tick ticks_ = 0;  // after those
+  double scale_ = 1;
+  Miniature small_;
+  std::mutex telling_;
+  double ticks_done_ = 0;
+};
+
 }  // namespace
 
 Firing observe_firing(const Model& model, const Segments& segments, Parallel& parallel,
                       const std::function<void(double)>& tell, std::chrono::seconds longest) {
-  std::vector<Window> windows = choose_windows(model, follow_for(model, segments));
-  Tick ticks = 0;
-  for (const Window& window : windows) ticks += window.weight > 0 ? window.ticks : 0;
-  const double scale = scale_for(model, ticks);
-  windows.back().ticks += round_up(ticks, kStretchTicks) - ticks;
-  Miniature small = shrink(model, segments, std::vector(model.modules.size(), scale));
-  splice(small.model, windows);
-  if (scale < kFarSmaller) spread_volleys(small.model);
-
-  Serial serial;
-  Lockstep run(small.model, {.fails_unless_finite = false}, scale < 1 ? parallel : serial, serial);
-  Observer observer(segments, small);
-  const auto began = std::chrono::steady_clock::now();
-  const auto spent = [&] { return std::chrono::steady_clock::now() - began; };
-  // The modules of a smaller model stay in cache anyway.
-  std::vector outputs(scale < kFarSmaller && model.modules.size() > 1 ? run.stride() : 1, run.outputs());
-  std::size_t seen = 0;
-  for (const Window& window : windows) {
-    for (Tick tick = window.first; tick < window.first + window.ticks; ++tick) {
-      if (observer.has_begun() && spent() >= longest) return std::move(observer).finish();
-      const std::size_t slot = seen++ % outputs.size();
-      if (slot == 0) run.step_many(outputs);
-      // With too little time to let the start die away, the start is what there is to go by.
-      const double weight = window.weight == 0 && 2 * spent() >= longest ? 1 : window.weight;
-      if (weight > 0) observer.count(outputs[slot], tick, weight);
-      tell(std::min(1.0, static_cast<double>(run.tick()) / static_cast<double>(ticks)));
-    }
-  }
-  return std::move(observer).finish();
+  return MiniatureRun(model, segments, parallel, tell, longest).observe();
 }
 
 double spikes_of(const Segments& segments, const std::vector<float>& rates, ModuleId module,

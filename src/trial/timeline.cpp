@@ -205,6 +205,17 @@ std::vector<Window> choose_windows(const Model& model, Tick follow) {
   }
 }
 
+std::vector<Window> windows_between(const std::vector<Window>& windows, Tick first, Tick stop) {
+  std::vector<Window> between;
+  for (Tick start = 0; const Window& window : windows) {
+    const Tick skipped = std::max<Tick>(first - start, 0);
+    const Tick ticks = std::min(window.ticks, stop - start) - skipped;
+    if (ticks > 0) between.push_back({window.first + skipped, ticks, window.weight});
+    start += window.ticks;
+  }
+  return between;
+}
+
 void splice(Model& model, const std::vector<Window>& windows) {
   std::map<std::uint32_t, Splicer> splicers;
   for (const ModuleSpec& module : model.modules) splicers.try_emplace(module.steps, windows, module.steps);

@@ -15,6 +15,9 @@ struct Window {
 // model goes through, however late. The first has no weight if it only lets the start die away.
 std::vector<Window> choose_windows(const Model& model, Tick follow);
 
+// Their ticks from `first` up to `stop`, counted as if the windows followed each other from 0.
+std::vector<Window> windows_between(const std::vector<Window>& windows, Tick first, Tick stop);
+
 // Retimes stimuli and spike sources, so that the windows follow each other from tick 0.
 void splice(Model& model, const std::vector<Window>& windows);
 

@@ -76,6 +76,43 @@ TEST(Trial, FindsABurstThatComesAfterAnHour) {
   EXPECT_GT(peak.rates.back(), 0.3);
 }
 
+// Eleven different stimuli in turn, which make a trial long enough to be cut into spans.
+std::string weak_stimuli() {
+  std::string text;
+  for (int start = 500; start < 4900; start += 400)
+    text +=
+        fmt::format("[[stimulus]]\nto = 'm'\ncurrent = 0.01\nstart = {}\nstop = {}\n", start, start + 400);
+  return text;
+}
+
+TEST(Trial, ALongOneSeesEachTickOnceAndActivityThatOutlastsItsCause) {
+  for (const int weight : {0, 20}) {
+    const Model model = parse_model(fmt::format(R"(
+      [[module]]
+      name = 'm'
+      population = [{{ name = 'p', size = 100000, cell = 'IF_curr_exp', params = {{ tau_refrac = 4 }} }}]
+      [[projection]]
+      from = 'm'
+      to = 'm'
+      connect = 'one_to_one'
+      weight = {}
+      delay = 5
+      [[stimulus]]
+      to = 'm'
+      current = 20
+      start = 1000
+      stop = 1010
+      {})",
+                                                weight, weak_stimuli()));
+    Serial serial;
+    const std::vector<Stretch> seen = observe_firing(model, Segments(model), serial, [](double) {}).stretches;
+    ASSERT_GT(seen.size(), 90);
+    for (std::size_t index = 1; index < 90; ++index) EXPECT_EQ(seen[index].first, seen[index - 1].first + 50);
+    EXPECT_GT(seen[17].rates[0], 0);
+    EXPECT_EQ(seen.back().rates[0] > 0, weight > 0);
+  }
+}
+
 TEST(Trial, FindsSpikeSourcesThatBeginLate) {
   Model model = network(200);
   Population& sources = model.modules[0].populations[0];
