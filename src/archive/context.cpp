@@ -3,9 +3,7 @@
 namespace myelin::archive {
 namespace {
 
-// In megabytes a second.
-constexpr std::int64_t kIdleRate = 256;
-constexpr std::int64_t kRateBesideLiveRun = 16;
+constexpr std::int64_t kRateBesideLiveRun = 16;  // in megabytes a second
 constexpr std::int64_t kCostOfAFile = 4096;
 constexpr Nanos kLongestJob = 300 * kSecond;
 
@@ -24,6 +22,10 @@ class MeteredFiles final : public Files {
   void append(const std::string& path, ByteView bytes) override { touch(bytes.size()).append(path, bytes); }
   void sync(const std::string& path) override { touch(0).sync(path); }
   void replace(const std::string& path, ByteView bytes) override { touch(bytes.size()).replace(path, bytes); }
+  void replace_with_parts(const std::string& path, std::span<const ByteView> parts) override {
+    for (const ByteView part : parts) cost += std::ssize(part);
+    touch(0).replace_with_parts(path, parts);
+  }
   void replace_each(const Contents& files) override {
     for (const auto& [path, bytes] : files) touch(bytes.size());
     files_.replace_each(files);
@@ -51,9 +53,16 @@ class MeteredFiles final : public Files {
 }  // namespace
 
 void Context::send(Peer to, RunId run, Message message) {
-  if (to != self) return host.send(to, Channel::kBulk, encode_message(run, message));
+  const Channel channel = std::holds_alternative<Part>(message) ? Channel::kPast : Channel::kBulk;
+  if (to != self) return host.send(to, channel, encode_message(run, message));
   to_self.emplace_back(run, std::move(message));
   wake = now;
+}
+
+DiskQueue Context::disk_queue() {
+  return [this](auto work, auto done) {
+    jobs_.push_back({DiskLane::kUpkeep, std::move(work), std::move(done)});
+  };
 }
 
 bool Context::stuck() const { return busy_since_ != kNever && now - busy_since_ > kLongestJob; }
@@ -74,7 +83,7 @@ void Context::poll_disk() {
         now = wake = host.now();
         busy_since_ = kNever;
         last_cost_ = cost;
-        rest_until_ = now + time_for(cost, open.live ? kRateBesideLiveRun : kIdleRate);
+        rest_until_ = now + (open.live ? time_for(cost, kRateBesideLiveRun) : 0);
         done(error);
       });
 }

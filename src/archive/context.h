@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "archive/messages.h"
-#include "platform/lifeline.h"
+#include "store/transfer.h"
 
 namespace myelin::archive {
 
@@ -41,7 +41,8 @@ class Context {
     return now >= time;
   }
 
-  // As Lifeline::on_disk. Jobs run in order, each after a rest that grows with the bytes of the one before.
+  // As Lifeline::on_disk. Jobs run in order. Beside a live run each comes after a rest that grows with the
+  // bytes of the one before.
   template <class Work, class Done>
   void on_disk(Work work, Done done, DiskLane lane = DiskLane::kUpkeep) {
     const auto result = std::make_shared<std::invoke_result_t<Work, Files&>>();
@@ -49,6 +50,7 @@ class Context {
         {lane, [result, work = std::move(work)](Files& files) { *result = work(files); },
          [result, done = std::move(done)](const std::string& error) { done(std::move(*result), error); }});
   }
+  DiskQueue disk_queue();
   void poll_disk();
   // Of the last job, with an allowance for each file.
   std::int64_t last_cost() const { return last_cost_; }

@@ -78,15 +78,16 @@ class DiskScan {
     bool wrote = write_snapshots() || unmarked_end_.has_value();
     if (unmarked_end_) keep_commit_mark(files_, layout::input_log(run_), run_, *unmarked_end_);
     for (const auto& [stream, start] : leftovers_) {
-      std::vector<Bytes> items;
-      while (items.size() < items_per_chunk(stream)) {
-        auto more = stored_->read(0, {stream, start + std::ssize(items) * positions_per_item(stream)}).items;
-        if (more.empty()) break;
-        std::ranges::move(more, std::back_inserter(items));
+      ChunkWriter writer(run_, stream, start);
+      std::int64_t next = start;
+      while (next < start + kChunkPositions) {
+        const std::vector<Bytes> items = stored_->read(0, {stream, next}).items;
+        if (items.empty()) break;
+        for (const Bytes& item : items) writer.add(files_, item);
+        next += std::ssize(items) * positions_per_item(stream);
       }
-      if (items.size() != items_per_chunk(stream)) continue;
-      write_chunk(files_, run_, stream, start, items);
-      wrote = true;
+      writer.file()->discard(files_);
+      wrote |= next == start + kChunkPositions;
     }
     return wrote;
   }

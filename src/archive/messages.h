@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "archive/inventory.h"
+#include "protocol/parcels.h"
 
 namespace myelin::archive {
 
@@ -62,7 +63,14 @@ struct InventoryAnswer {
 struct Transfer {
   std::string source;
   RepairUnit unit;
-  MYELIN_FIELDS(source, unit)
+  std::uint32_t count = 1;  // of a chunk: so many in a row, from that one on
+  MYELIN_FIELDS(source, unit, count)
+
+  RepairUnit unit_at(std::uint32_t index) const {
+    RepairUnit later = unit;
+    later.position += index * kChunkPositions;
+    return later;
+  }
 };
 
 // The node's input log lacks nothing.
@@ -82,22 +90,26 @@ struct Order {
   MYELIN_FIELDS(transfers, tidy, admission)
 };
 
+// The bytes of whole files in one Part. Encrypting the least takes a node's thread a tenth of a tick.
+inline constexpr std::uint32_t kLeastPartRoom = 128 << 10;
+inline constexpr std::uint32_t kMostPartRoom = 4 << 20;
+
 struct PartRequest {
   RepairUnit unit;
-  std::uint64_t offset = 0;
+  msg::ParcelRequest piece;             // once the unit has been offered as a parcel
   std::vector<RepairUnit> next_chunks;  // that are wanted after a chunk
-  MYELIN_FIELDS(unit, offset, next_chunks)
+  std::uint32_t room = kLeastPartRoom;
+  MYELIN_FIELDS(unit, piece, next_chunks, room)
 };
 
 struct Part {
-  enum class State : std::uint8_t { kWait, kLacking, kHere };
+  enum class State : std::uint8_t { kWait, kLacking, kHere, kInPieces };
   PartRequest request;
   State state = State::kWait;
-  std::uint64_t size = 0;  // of the whole file, as is the next
-  Digest digest = 0;
-  Bytes bytes;
-  std::vector<Bytes> next_chunks;  // the first few of the request's, each whole, if the part has room
-  MYELIN_FIELDS(request, state, size, digest, bytes, next_chunks)
+  std::vector<Bytes> files;  // the unit, and as many of the next chunks as there is room for
+  msg::ParcelPiece piece;    // of a larger unit: see store/transfer.h
+  bool beside_a_run = false;
+  MYELIN_FIELDS(request, state, files, piece, beside_a_run)
 };
 
 // Done once the node's catalog lists the run as deleted, and no longer as held. A live run ignores it.

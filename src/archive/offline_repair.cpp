@@ -14,15 +14,34 @@
 namespace myelin::archive {
 namespace {
 
+// False if the source does not give it.
+bool copy_unit(Files& from, Files& to, RunId run, const RepairUnit& unit) {
+  const auto payload = if_readable([&] { return pack(from, run, unit, kMostPartRoom); });
+  if (!payload) return false;
+  if (payload->extents.empty()) {
+    install(to, run, unit, payload->head);
+    return true;
+  }
+  TemporaryFile file(neighbour_of(run, unit));
+  while (file.size() < payload->size()) {
+    const Bytes part = if_readable([&] { return payload->read(from, file.size(), kMostPartRoom); });
+    if (part.empty()) break;
+    file.append(to, part);
+  }
+  const bool whole = file.size() == payload->size();
+  if (whole) install(to, run, unit, file, payload->digest);
+  file.discard(to);
+  return whole;
+}
+
 void carry_out(RunId run, const Order& order, const Inventory& found, Files& files,
                const std::vector<OfflineDisk>& disks) {
   bool all_came = true;  // what did not might have mended the damage
-  for (const auto& [source, unit] : order.transfers) {
+  for (const Transfer& transfer : order.transfers) {
     const auto from =
-        std::ranges::find(disks, source, [](const OfflineDisk& disk) { return disk.machine.name; });
-    const auto file = if_readable([&, &wanted = unit] { return pack(*from->files, run, wanted); });
-    if (file) install(files, run, unit, *file);
-    all_came &= file.has_value();
+        std::ranges::find(disks, transfer.source, [](const OfflineDisk& disk) { return disk.machine.name; });
+    for (std::uint32_t index = 0; index < transfer.count; ++index)
+      all_came &= copy_unit(*from->files, files, run, transfer.unit_at(index));
   }
   if (order.tidy != 0 && all_came) tidy(files, run, found);
   if (order.admission.inventory != 0) admit(files, run, found, order.admission);

@@ -247,7 +247,12 @@ class Assessor {
 
   void order(const Disk* target, const Disk* source, const RepairUnit& unit) {
     std::vector<Transfer>& transfers = result.orders[target->machine.name].transfers;
-    if (transfers.size() < kMostTransfers) transfers.push_back({source->machine.name, unit});
+    if (unit.kind == Kind::kChunk && !transfers.empty() && transfers.back().source == source->machine.name &&
+        transfers.back().unit_at(transfers.back().count) == unit) {
+      ++transfers.back().count;
+    } else if (transfers.size() < kMostTransfers) {
+      transfers.push_back({source->machine.name, unit});
+    }
   }
 
   // Packing any tails costs a source a pass over its whole module log.

@@ -22,10 +22,31 @@ bool is_intact(ByteView file, RunId run, const RepairUnit& unit) {
 }
 
 std::optional<Bytes> read_intact(Files& files, RunId run, const RepairUnit& unit) {
-  files.evict(path_of(run, unit));
   Bytes file = files.read_if_there(path_of(run, unit));
   if (!is_intact(file, run, unit)) return std::nullopt;
   return file;
+}
+
+std::optional<CheckedFile> check_unit(Files& files, const std::string& path, RunId run,
+                                      const RepairUnit& unit) {
+  return unit.kind == Kind::kChunk ? check_chunk(files, path, run, unit.stream, unit.position)
+                                   : check_module_file(files, path, run, unit.file());
+}
+
+std::optional<Payload> payload_of(std::optional<Bytes> file) {
+  return file && !file->empty() ? std::optional(Payload::of(std::move(*file))) : std::nullopt;
+}
+
+std::optional<Payload> pack_immutable(Files& files, RunId run, const RepairUnit& unit, std::size_t room) {
+  const std::string path = path_of(run, unit);
+  if (unit.scraps) {
+    // An empty file would pass for one that has not come, and keep the other copy from being dropped.
+    Bytes file = files.read(path);
+    return Payload::of(file.empty() ? Bytes(1) : std::move(file));
+  }
+  if (std::cmp_less_equal(files.size(path), room)) return payload_of(read_intact(files, run, unit));
+  const auto checked = check_unit(files, path, run, unit);
+  return checked ? std::optional(Payload::of_file(path, checked->bytes, checked->digest)) : std::nullopt;
 }
 
 Bytes mended(ByteView one, ByteView other, RunId run, const RepairUnit& unit) {
@@ -50,9 +71,9 @@ Outcome outcome_of(const StoredRun& stored) {
   return outcome;
 }
 
-std::optional<Bytes> pack_tails(Files& files, const Setup& setup, const StoredRun& stored,
-                                const RepairUnit& unit) {
-  const RecoveredLog log = recover_log(files, setup, std::nullopt, unit.modules);
+std::optional<Payload> pack_tails(Files& files, const Setup& setup, const StoredRun& stored,
+                                  const RepairUnit& unit) {
+  const RecoveredLog log = recover_log(files, setup, kMaxTick, unit.modules);
   if (log.tails.size() != unit.modules.size()) return std::nullopt;
   for (const auto& [module, tail] : log.tails) {
     const auto confirms = [&, &held = tail](const SavedDigest& saved) {
@@ -61,7 +82,14 @@ std::optional<Bytes> pack_tails(Files& files, const Setup& setup, const StoredRu
     if (tail.base() > unit.base || std::ranges::none_of(stored.digests(module), confirms))
       return std::nullopt;
   }
-  return kept_tails_file(setup.id, log.tails);
+  return kept_tails_payload(files, setup.id, log);
+}
+
+void install_tails(Files& files, RunId run, const RepairUnit& unit, ByteView bytes) {
+  TemporaryFile file(neighbour_of(run, unit));
+  file.append(files, bytes);
+  keep_tails(files, run, file, std::nullopt);
+  file.discard(files);
 }
 
 void install_outcome(Files& files, RunId run, ByteView file) {
@@ -107,27 +135,22 @@ std::string path_of(RunId run, const RepairUnit& unit) {
 }
 
 bool has_intact(Files& files, RunId run, const RepairUnit& unit) {
-  if (unit.kind != Kind::kChunk) return read_intact(files, run, unit).has_value();
   files.evict(path_of(run, unit));
-  return visit_chunk(files, run, unit.stream, unit.position, [](ByteView) {});
+  return check_unit(files, path_of(run, unit), run, unit).has_value();
 }
 
-std::optional<Bytes> pack(Files& files, RunId run, const RepairUnit& unit) {
-  if (unit.is_immutable() && unit.scraps) {
-    // An empty file would pass for one that has not come, and keep the other copy from being dropped.
-    Bytes file = files.read(path_of(run, unit));
-    return file.empty() ? Bytes(1) : std::move(file);
-  }
-  if (unit.is_immutable()) return read_intact(files, run, unit);
-  if (unit.kind == Kind::kInputLog) return kept_log_file(files, layout::input_log(run), run, unit.position);
-  if (unit.kind == Kind::kFragments) return fragments_file(files, run, unit.stream);
+std::optional<Payload> pack(Files& files, RunId run, const RepairUnit& unit, std::size_t room) {
+  if (unit.is_immutable()) return pack_immutable(files, run, unit, room);
+  if (unit.kind == Kind::kInputLog)
+    return payload_of(kept_log_file(files, layout::input_log(run), run, unit.position));
+  if (unit.kind == Kind::kFragments) return payload_of(fragments_file(files, run, unit.stream));
   auto found = read_setup(files, run);
   if (!found) return std::nullopt;
-  if (unit.kind == Kind::kSetup) return files.read(layout::setup(run));
+  if (unit.kind == Kind::kSetup) return payload_of(files.read(layout::setup(run)));
   const auto setup = std::make_shared<const Setup>(std::move(*found));
   const StoredRun stored(setup, {&files});
   if (unit.kind == Kind::kTails) return pack_tails(files, *setup, stored, unit);
-  return outcome_file(run, outcome_of(stored));
+  return payload_of(outcome_file(run, outcome_of(stored)));
 }
 
 void install(Files& files, RunId run, const RepairUnit& unit, ByteView file) {
@@ -139,7 +162,7 @@ void install(Files& files, RunId run, const RepairUnit& unit, ByteView file) {
     case Kind::kInputLog:
       return keep_log(files, layout::input_log(run), run, file);
     case Kind::kTails:
-      return keep_tails(files, run, file);
+      return install_tails(files, run, unit, file);
     case Kind::kFragments:
       return keep_fragments(files, run, file);
     case Kind::kChunk:
@@ -151,6 +174,20 @@ void install(Files& files, RunId run, const RepairUnit& unit, ByteView file) {
       MYELIN_WELL_FORMED(is_intact(file, run, unit));
       return files.replace(path_of(run, unit), file);
   }
+}
+
+void install(Files& files, RunId run, const RepairUnit& unit, TemporaryFile& file, Digest digest) {
+  if (unit.kind == Kind::kTails) return keep_tails(files, run, file, digest);
+  if (unit.is_immutable() && !unit.scraps) {
+    if (check_unit(files, file.path(), run, unit)) file.put_in_place(files, path_of(run, unit));
+  } else if (const Bytes whole = files.read(file.path()); hash(whole) == digest) {
+    install(files, run, unit, whole);
+  }
+}
+
+std::string neighbour_of(RunId run, const RepairUnit& unit) {
+  if (unit.is_immutable()) return path_of(run, unit);
+  return unit.kind == Kind::kTails ? segment_path(run, 0) : layout::setup(run);
 }
 
 std::vector<Bytes> pack_chunks(Files& files, RunId run, const std::vector<RepairUnit>& chunks,

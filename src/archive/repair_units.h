@@ -3,7 +3,7 @@
 
 #include "archive/inventory.h"
 #include "base/errors.h"
-#include "platform/files.h"
+#include "store/transfer.h"
 
 namespace myelin::archive {
 
@@ -12,10 +12,14 @@ namespace myelin::archive {
 std::string path_of(RunId run, const RepairUnit& unit);
 bool has_intact(Files& files, RunId run, const RepairUnit& unit);
 
-// Nothing unless the disk has a good copy that reaches as far as the unit says. Throws RunError.
-std::optional<Bytes> pack(Files& files, RunId run, const RepairUnit& unit);
+// Nothing unless the disk has a good copy that reaches as far as the unit says. Tails, and files of over
+// `room` bytes, are left on the disk. Throws RunError.
+std::optional<Payload> pack(Files& files, RunId run, const RepairUnit& unit, std::size_t room);
 // Durable on return, and never in a file that a node in the run appends to. Throws RunError.
 void install(Files& files, RunId run, const RepairUnit& unit, ByteView file);
+// Likewise for a file beside neighbour_of(). It does nothing if the payload changed while it was copied.
+void install(Files& files, RunId run, const RepairUnit& unit, TemporaryFile& file, Digest digest);
+std::string neighbour_of(RunId run, const RepairUnit& unit);
 
 // The first of these chunks that are intact and fit in `room` bytes. One that is not is for pack() to report.
 std::vector<Bytes> pack_chunks(Files& files, RunId run, const std::vector<RepairUnit>& chunks,

@@ -42,7 +42,7 @@ void Service::handle(Peer from, RunId run, Message message) {
                  [&](InventoryAnswer& answer) { coordinator_.receive(from, run, std::move(answer)); },
                  [&](Order& order) { fetcher_.receive(run, std::move(order)); },
                  [&](const PartRequest& request) { supplier_.receive(from, run, request); },
-                 [&](const Part& part) { fetcher_.receive(from, run, part); },
+                 [&](Part& part) { fetcher_.receive(from, run, part); },
                  [&](const Delete& /*request*/) { erase(run, !is_client(from)); },
                  [&](ForkCall& call) { forks_.receive(from, run, std::move(call)); },
                  [](const ForkReply& /*for_a_command*/) {},

@@ -4,7 +4,7 @@
 
 namespace myelin::archive {
 
-// Hands units of stored runs to other nodes, a part at a time. It has only a few in memory.
+// Hands units of stored runs to a few other nodes at a time.
 class Supplier {
  public:
   Supplier(Context& context, DiskIndex& index) : context_(context), index_(index) {}
@@ -13,24 +13,19 @@ class Supplier {
   void poll();
 
  private:
-  struct Packed {
-    std::optional<Bytes> file;
-    Digest digest = 0;
-    std::vector<Bytes> next_chunks;
-  };
-  struct Parcel {
+  struct Asker {
     RunId run = 0;
-    PartRequest request;
+    RepairUnit unit;
     Nanos asked = 0;
-    std::optional<Packed> packed;
+    std::unique_ptr<Upload> upload;  // null while the unit is being packed
   };
 
-  void load(Peer asker, RunId run, const PartRequest& request);
-  void answer(Peer asker);
+  void load(Peer from, RunId run, const PartRequest& request);
+  void offer(Peer to, Payload payload);
 
   Context& context_;
   DiskIndex& index_;
-  std::map<Peer, Parcel> parcels_;
+  std::map<Peer, Asker> askers_;
 };
 
 }  // namespace myelin::archive

@@ -92,7 +92,7 @@ struct StoredRun::State {
     std::size_t bytes = 0;
     try {
       for (const BlockPtr& link : links) {
-        const RecordPlace& place = log.places.at(link->module).at(link->from);
+        const FileExtent& place = log.places.at(link->module).at(link->from);
         const BlockPtr block = read_block(*disks[disk].files, setup->id, place);
         if (!block || block->digest != link->digest) break;
         bytes += answer.items.emplace_back(block->record).size();

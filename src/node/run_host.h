@@ -48,6 +48,7 @@ class RunHost : public Host {
   Nanos cpu_used() override { return host_.cpu_used(); }
   std::int64_t peak_memory() override { return host_.peak_memory(); }
   std::int64_t memory_limit() override { return host_.memory_limit(); }
+  std::size_t small_bytes(std::size_t usual) override { return host_.small_bytes(usual); }
   void expect_large_buffers() override { host_.expect_large_buffers(); }
   void impair_links(const LinkConditions& conditions) override { host_.impair_links(conditions); }
   std::uint64_t repeated_packets() override { return host_.repeated_packets(); }

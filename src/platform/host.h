@@ -65,6 +65,9 @@ class Host {
   virtual void forget_peak_memory() {}
   // The bytes that it may use, or 0 if that is not known.
   virtual std::int64_t memory_limit() { return 0; }
+  // The most bytes that are handled in one piece and in memory, where that is `usual`. The simulation has
+  // tiny models, and lowers it to try the paths for large ones.
+  virtual std::size_t small_bytes(std::size_t usual) { return usual; }
   // From now on buffers of a megabyte keep passing between threads, and must not pile up once they are freed.
   virtual void expect_large_buffers() {}
 

@@ -187,6 +187,37 @@ Bytes mend_records(ByteView one, ByteView other, FileKind kind, Digest salt) {
   }
 }
 
+std::optional<CheckedFile> check_records(Files& files, const std::string& path, FileKind kind, Digest salt) {
+  constexpr std::size_t kPartBytes = 256 << 10;
+  if (!files.exists(path)) return std::nullopt;
+  CheckedFile checked;
+  Bytes part;
+  ByteView rest;
+  // At least `least` bytes, unless the file ends.
+  const auto take = [&](std::size_t least, std::size_t most) {
+    if (rest.size() < least) rest = part = files.read_part(path, checked.bytes, kPartBytes);
+    const ByteView taken = rest.first(std::min(most, rest.size()));
+    rest = rest.subspan(taken.size());
+    checked.bytes += taken.size();
+    return taken;
+  };
+  if (!scan_records(take(sizeof(FileHeader), sizeof(FileHeader)), kind, salt).whole) return std::nullopt;
+  for (;; ++checked.records) {
+    const ByteView framing = take(sizeof(RecordHeader), sizeof(RecordHeader));
+    if (framing.empty()) return checked;
+    if (!framed_size(framing, salt)) return std::nullopt;
+    checked.digest = hash(framing, checked.digest);
+    const auto header = peek<RecordHeader>(framing);
+    std::size_t left = header.size;
+    const auto next_part = [&] {
+      const ByteView taken = take(std::min<std::size_t>(left, 1), left);
+      left -= taken.size();
+      return taken;
+    };
+    if (hash_parts(next_part, salt) != header.checksum || left > 0) return std::nullopt;
+  }
+}
+
 Bytes single_record_file(FileKind kind, ByteView record, Digest salt) {
   Bytes file = file_header(kind, salt);
   append_record(file, record, salt);

@@ -1,9 +1,10 @@
 // The framing of every stored file: a header, then checksummed records. docs/formats.md has the bytes.
 #pragma once
 
+#include <memory>
 #include <optional>
 
-#include "base/types.h"
+#include "platform/files.h"
 
 namespace myelin {
 
@@ -50,6 +51,22 @@ std::size_t record_size(ByteView header);
 
 // Of two damaged copies of one file, the records from the first on that either has, or both together.
 Bytes mend_records(ByteView one, ByteView other, FileKind kind, Digest salt);
+
+// A stretch of a file, such as a record with its framing.
+struct FileExtent {
+  std::shared_ptr<const std::string> path;
+  std::size_t offset = 0;
+  std::size_t size = 0;
+};
+
+struct CheckedFile {
+  std::size_t bytes = 0;
+  std::size_t records = 0;
+  Digest digest = 0;  // the hashes of their headers, chained
+};
+
+// Nothing unless the file is there and whole. It is read a part at a time. Throws DiskError.
+std::optional<CheckedFile> check_records(Files& files, const std::string& path, FileKind kind, Digest salt);
 
 // Files of one record. It counts only if the file is whole.
 Bytes single_record_file(FileKind kind, ByteView record, Digest salt);

@@ -11,8 +11,6 @@ namespace {
 constexpr Nanos kKeptUnheard = 60 * kSecond;
 constexpr Nanos kLookPeriod = 200 * kMillisecond;
 
-bool is_notice(const msg::ParcelPiece& piece) { return piece.offset == piece.parcel.size; }
-
 auto named(const msg::ParcelName& name) {
   return [name](const auto& arrival) { return arrival.assembly.name() == name; };
 }

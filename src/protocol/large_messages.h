@@ -11,12 +11,7 @@ namespace myelin {
 
 inline bool goes_as_parcel(const Bytes& message) { return message.size() > 8 * kParcelPieceBytes; }
 
-// The empty piece at its end, which answers no request.
-inline msg::ParcelPiece notice_of(const Parcel& parcel) { return {parcel.name(), parcel.name().size}; }
-
-inline bool is_last(const msg::ParcelPiece& piece) {
-  return piece.offset + piece.bytes.size() == piece.parcel.size;
-}
+inline msg::ParcelPiece notice_of(const Parcel& parcel) { return notice_of(parcel.name()); }
 
 // Fetches the messages of which it has had notice.
 class LargeMessages {

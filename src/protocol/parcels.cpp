@@ -9,7 +9,6 @@
 namespace myelin {
 namespace {
 
-constexpr std::size_t kWidestWindow = 16;
 constexpr Nanos kStallTime = 3 * kSecond;
 
 }  // namespace
@@ -29,24 +28,30 @@ std::optional<msg::ParcelPiece> Parcel::answer(const msg::ParcelRequest& request
 }
 
 bool ParcelAssembly::add(const msg::ParcelPiece& piece, Nanos now) {
-  if (piece.parcel != name_ || piece.offset != bytes_.size() || piece.bytes.empty()) return false;
+  if (piece.parcel != name_ || piece.offset != received() || piece.bytes.empty()) return false;
   MYELIN_WELL_FORMED(piece.bytes.size() == std::min(name_.size - piece.offset, kParcelPieceBytes));
   append(bytes_, piece.bytes);
-  asked_ = std::max(asked_, bytes_.size());
-  window_ = std::min(window_ + 1, kWidestWindow);
+  asked_ = std::max(asked_, received());
+  ++window_;
   stalls_at_ = now + kStallTime;
   return true;
 }
 
-std::vector<msg::ParcelRequest> ParcelAssembly::requests(Nanos now) {
+Bytes ParcelAssembly::take() {
+  taken_ = received();
+  return std::exchange(bytes_, {});
+}
+
+std::vector<msg::ParcelRequest> ParcelAssembly::requests(Nanos now, std::size_t widest_window) {
+  window_ = std::min(window_, widest_window);
   // The link may only be slow, so one piece is enough to ask for twice.
   if (now >= stalls_at_) {
-    asked_ = bytes_.size();
+    asked_ = received();
     window_ = 1;
     stalls_at_ = now + kStallTime;
   }
   std::vector<msg::ParcelRequest> due;
-  for (; !whole() && asked_ < bytes_.size() + window_ * kParcelPieceBytes; asked_ += kParcelPieceBytes)
+  for (; !whole() && asked_ < received() + window_ * kParcelPieceBytes; asked_ += kParcelPieceBytes)
     due.push_back({name_, asked_});
   return due;
 }

@@ -9,6 +9,9 @@
 namespace myelin {
 
 inline constexpr std::size_t kParcelPieceBytes = 64 << 10;
+// The pieces that are asked for ahead: usually, and between two nodes that have no run to keep up with.
+inline constexpr std::size_t kParcelWindow = 16;
+inline constexpr std::size_t kWidestParcelWindow = 64;
 
 namespace msg {
 
@@ -35,6 +38,13 @@ struct ParcelPiece {
 
 }  // namespace msg
 
+// The empty piece at its end, which answers no request.
+inline msg::ParcelPiece notice_of(const msg::ParcelName& name) { return {name, name.size}; }
+inline bool is_notice(const msg::ParcelPiece& piece) { return piece.offset == piece.parcel.size; }
+inline bool is_last(const msg::ParcelPiece& piece) {
+  return piece.offset + piece.bytes.size() == piece.parcel.size;
+}
+
 class Parcel {
  public:
   Parcel() = default;
@@ -54,19 +64,24 @@ class ParcelAssembly {
   explicit ParcelAssembly(msg::ParcelName name = {}) : name_(name) {}
 
   const msg::ParcelName& name() const { return name_; }
-  bool whole() const { return bytes_.size() == name_.size; }
+  bool whole() const { return received() == name_.size; }
+  // What has come since the last take().
   Bytes& bytes() { return bytes_; }
+  Bytes take();
 
   // Whether it was the next one. Throws DecodeError.
   bool add(const msg::ParcelPiece& piece, Nanos now);
   // What it has asked for is lost.
   void interrupt() { stalls_at_ = INT64_MIN; }
   // What to send now. To be called after each piece, and now and then.
-  std::vector<msg::ParcelRequest> requests(Nanos now);
+  std::vector<msg::ParcelRequest> requests(Nanos now, std::size_t widest_window = kParcelWindow);
 
  private:
+  std::uint64_t received() const { return taken_ + bytes_.size(); }
+
   msg::ParcelName name_;
   Bytes bytes_;
+  std::uint64_t taken_ = 0;
   std::uint64_t asked_ = 0;
   std::size_t window_ = 1;  // in pieces
   Nanos stalls_at_ = INT64_MIN;

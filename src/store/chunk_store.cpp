@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "store/chunks.h"
 #include "store/layout.h"
 #include "store/patience.h"
 
@@ -48,6 +47,7 @@ void ChunkStore::doubt(std::int64_t position) {
   if (position >= checked_) return;
   checked_ = round_down(position, kChunkPositions);
   step_ = Step::kCheck;
+  drop_copy();
 }
 
 void ChunkStore::settle(std::int64_t position, bool good) {
@@ -57,16 +57,22 @@ void ChunkStore::settle(std::int64_t position, bool good) {
   asks_ = 0;
   ask_at_ = 0;
   lacking_.clear();
-  copied_.clear();
+  drop_copy();
+}
+
+void ChunkStore::drop_copy() {
+  if (writer_ && copied_ < items_per_chunk(stream_))
+    discard_later(context_.host, DiskLane::kArchive, writer_->file());
+  writer_.reset();
+  copied_ = unwritten_ = 0;
 }
 
 void ChunkStore::poll(const std::vector<NodeId>& likely) {
-  if (checked_ >= archived_ || step_ == Step::kOnDisk) return;
+  if (checked_ >= archived_ || step_ == Step::kOnDisk || unwritten_ > 1) return;
   if (step_ == Step::kCheck) return context_.reached(check_at_) ? check() : void();
   if (!context_.reached(std::max(ask_at_, retry_at_))) return;
   constexpr std::size_t kRoundsOfAsking = 4;
-  if (!unread_ || asks_ < kRoundsOfAsking * context_.run->nodes.size() || !copied_.empty())
-    return ask(likely);
+  if (!unread_ || asks_ < kRoundsOfAsking * context_.run->nodes.size() || copied_ > 0) return ask(likely);
   // Nobody has given it, and the error may pass.
   step_ = Step::kCheck;
   context_.wake_at(check_at_ = context_.now + kAnswerTime);
@@ -97,30 +103,33 @@ void ChunkStore::ask(const std::vector<NodeId>& likely) {
   context_.wake_at(ask_at_ = context_.now + kAnswerTime);
 }
 
+void ChunkStore::copy(std::vector<Bytes> items) {
+  MYELIN_WELL_FORMED(copied_ + items.size() <= items_per_chunk(stream_));
+  if (!writer_) {
+    writer_ = std::make_shared<ChunkWriter>(context_.run->id, stream_, checked_,
+                                            context_.host.small_bytes(ChunkWriter::kBufferBytes));
+  }
+  copied_ += items.size();
+  ++unwritten_;
+  step_ = copied_ == items_per_chunk(stream_) ? Step::kOnDisk : Step::kAsk;
+  --asks_;  // so that the same node is asked for the rest
+  ask_at_ = 0;
+  lifeline_.on_disk(
+      context_.host, DiskLane::kArchive,
+      [writer = writer_, items = std::move(items)](Files& files) {
+        for (const Bytes& item : items) writer->add(files, item);
+        return true;
+      },
+      [this, writer = writer_, last = step_ == Step::kOnDisk](bool written, const std::string& error) {
+        if (writer != writer_) return;
+        --unwritten_;
+        if (last || !written) settle(checked_, note_outcome(error));
+      });
+}
+
 void ChunkStore::receive(NodeId from, msg::Items& items) {
   if (step_ != Step::kAsked || items.from != wanted()) return;
-  MYELIN_WELL_FORMED(copied_.size() + items.items.size() <= items_per_chunk(stream_));
-  std::ranges::move(items.items, std::back_inserter(copied_));
-  if (copied_.size() == items_per_chunk(stream_)) {
-    step_ = Step::kOnDisk;
-    lifeline_.on_disk(
-        context_.host, DiskLane::kArchive,
-        [run = context_.run->id, stream = stream_, start = checked_,
-         chunk = std::exchange(copied_, {})](Files& files) {
-          write_chunk(files, run, stream, start, chunk);
-          return true;
-        },
-        [this, start = checked_](bool /*written*/, const std::string& error) {
-          settle(start, note_outcome(error));
-        });
-    return;
-  }
-  if (!items.items.empty()) {
-    --asks_;  // so that the same node is asked for the rest
-    step_ = Step::kAsk;
-    ask_at_ = 0;
-    return;
-  }
+  if (!items.items.empty()) return copy(std::move(items.items));
   ask_at_ = context_.now + kAskGap;
   if (!items.error.empty()) lacking_.erase(from);
   if (unread_ || !items.error.empty()) return;

@@ -4,6 +4,7 @@
 
 #include "platform/lifeline.h"
 #include "protocol/run_context.h"
+#include "store/chunks.h"
 
 namespace myelin {
 
@@ -18,6 +19,9 @@ class ChunkStore {
   ChunkStore(RunContext& context, StreamId stream, std::int64_t start);
   // It looks after nothing before `first`.
   ChunkStore(RunContext& context, StreamId stream, std::int64_t start, std::int64_t first);
+  ~ChunkStore() { drop_copy(); }
+  ChunkStore(const ChunkStore&) = delete;
+  ChunkStore& operator=(const ChunkStore&) = delete;
 
   // The next chunk that the owner should store. Those from the owner's start up to it are on disk.
   std::int64_t archived() const { return archived_; }
@@ -40,9 +44,13 @@ class ChunkStore {
  private:
   enum class Step : std::uint8_t { kCheck, kOnDisk, kAsk, kAsked };
 
-  std::int64_t wanted() const { return checked_ + std::ssize(copied_) * positions_per_item(stream_); }
+  std::int64_t wanted() const {
+    return checked_ + static_cast<std::int64_t>(copied_) * positions_per_item(stream_);
+  }
   void check();
   void ask(const std::vector<NodeId>& likely);
+  void copy(std::vector<Bytes> items);
+  void drop_copy();
   void settle(std::int64_t position, bool good);
   bool note_outcome(const std::string& error);
   std::string name_chunk() const;
@@ -60,8 +68,11 @@ class ChunkStore {
   Nanos check_at_ = 0;
   Nanos ask_at_ = 0;
   std::set<NodeId> lacking_;
-  bool unread_ = false;        // its own file may be intact
-  std::vector<Bytes> copied_;  // of the chunk at checked_, which may come in several answers
+  bool unread_ = false;  // its own file may be intact
+  // The chunk at checked_ may come in several answers.
+  std::shared_ptr<ChunkWriter> writer_;
+  std::size_t copied_ = 0;  // items
+  unsigned unwritten_ = 0;  // answers
   Lifeline lifeline_;
 };
 

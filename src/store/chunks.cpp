@@ -114,6 +114,30 @@ bool is_whole_chunk(ByteView file, RunId run, StreamId stream, std::int64_t star
   return !items_in(file, layout::chunk(run, stream, start), stream).empty();
 }
 
+std::optional<CheckedFile> check_chunk(Files& files, const std::string& path, RunId run, StreamId stream,
+                                       std::int64_t start) {
+  const auto checked =
+      check_records(files, path, FileKind::kChunk, salt_of(layout::chunk(run, stream, start)));
+  return checked && checked->records == items_per_chunk(stream) ? checked : std::nullopt;
+}
+
+ChunkWriter::ChunkWriter(RunId run, StreamId stream, std::int64_t start, std::size_t most_buffered)
+    : path_(layout::chunk(run, stream, start)),
+      most_buffered_(most_buffered),
+      lacking_(items_per_chunk(stream)),
+      buffer_(file_header(FileKind::kChunk, salt_of(path_))) {}
+
+void ChunkWriter::add(Files& files, ByteView item) {
+  MYELIN_CHECK(lacking_ > 0);
+  append_record(buffer_, item, salt_of(path_));
+  const bool last = --lacking_ == 0;
+  if (last && file_->is_unused()) return files.replace(path_, buffer_);
+  if (!last && buffer_.size() <= most_buffered_) return;
+  file_->append(files, buffer_);
+  buffer_.clear();
+  if (last) file_->put_in_place(files, path_);
+}
+
 Bytes mend_chunk(ByteView one, ByteView other, RunId run, StreamId stream, std::int64_t start) {
   return mend_records(one, other, FileKind::kChunk, salt_of(layout::chunk(run, stream, start)));
 }

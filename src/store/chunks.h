@@ -3,7 +3,8 @@
 
 #include <functional>
 
-#include "platform/files.h"
+#include "platform/record_file.h"
+#include "platform/temporary_file.h"
 #include "protocol/blocks.h"
 
 namespace myelin {
@@ -20,11 +21,33 @@ void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
 void write_unsynced_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
                           const std::vector<Bytes>& items);
 
+// Writes a chunk item by item, with a megabyte of it in memory. Its calls throw DiskError.
+class ChunkWriter {
+ public:
+  ChunkWriter(RunId run, StreamId stream, std::int64_t start, std::size_t most_buffered = kBufferBytes);
+  static constexpr std::size_t kBufferBytes = 1 << 20;
+
+  // With the last one the chunk is in place, and durable.
+  void add(Files& files, ByteView item);
+  // It is the caller's to discard, if the chunk stays unfinished.
+  const std::shared_ptr<TemporaryFile>& file() const { return file_; }
+
+ private:
+  const std::string path_;
+  const std::shared_ptr<TemporaryFile> file_ = std::make_shared<TemporaryFile>(path_);
+  const std::size_t most_buffered_;
+  std::size_t lacking_;
+  Bytes buffer_;
+};
+
 using VisitItem = std::function<void(ByteView)>;
 // Whether the file is there and whole. If not, what was visited counts for nothing. A large one is never all
 // in memory. Throws DiskError if it cannot be read.
 bool visit_chunk(Files& files, RunId run, StreamId stream, std::int64_t start, const VisitItem& visit);
 bool is_whole_chunk(ByteView file, RunId run, StreamId stream, std::int64_t start);
+// The same for the file at `path`, which is read a part at a time. Throws DiskError.
+std::optional<CheckedFile> check_chunk(Files& files, const std::string& path, RunId run, StreamId stream,
+                                       std::int64_t start);
 // What two damaged copies make together, which may not be whole.
 Bytes mend_chunk(ByteView one, ByteView other, RunId run, StreamId stream, std::int64_t start);
 

@@ -32,26 +32,41 @@ void visit_log(Files& files, RunId run, const std::function<void(const RecordKey
   }
 }
 
-void keep(Files& files, RunId run, const char* prefix, ByteView file) {
-  files.replace(fmt::format("{}/{}{:016x}", layout::module_log(run), prefix, hash(file)), file);
+std::string kept_path(RunId run, const char* prefix, Digest digest) {
+  return fmt::format("{}/{}{:016x}", layout::module_log(run), prefix, digest);
+}
+
+std::vector<LogRecord> records_of(const std::map<ModuleId, Tail>& tails) {
+  std::vector<LogRecord> records;
+  for (const auto& [module, tail] : tails) {
+    for (Tick tick = tail.start(); tick < tail.reach(); tick += kBlockTicks)
+      records.emplace_back(tail.block_at(tick));
+    records.insert(records.end(), tail.checkpoints().begin(), tail.checkpoints().end());
+  }
+  return records;
 }
 
 }  // namespace
 
 Bytes kept_tails_file(RunId run, const std::map<ModuleId, Tail>& tails) {
   Bytes file = file_header(FileKind::kModuleLog, run);
-  for (const auto& [module, tail] : tails) {
-    for (Tick tick = tail.start(); tick < tail.reach(); tick += kBlockTicks)
-      append_record(file, encode(LogRecord(tail.block_at(tick))), run);
-    for (const CheckpointPtr& checkpoint : tail.checkpoints())
-      append_record(file, encode(LogRecord(checkpoint)), run);
-  }
+  for (const LogRecord& record : records_of(tails)) append_record(file, encode(record), run);
   return file;
 }
 
-void keep_tails(Files& files, RunId run, ByteView file) {
-  MYELIN_WELL_FORMED(scan_records(file, FileKind::kModuleLog, run).whole);
-  keep(files, run, layout::kKeptPrefix, file);
+Payload kept_tails_payload(Files& files, RunId run, const RecoveredLog& outline) {
+  Payload payload{file_header(FileKind::kModuleLog, run)};
+  for (const LogRecord& record : records_of(outline.tails)) {
+    const FileExtent& origin = payload.extents.emplace_back(outline.origins.at(record));
+    payload.digest = hash(files.read_part(*origin.path, origin.offset, kRecordHeaderBytes), payload.digest);
+  }
+  return payload;
+}
+
+void keep_tails(Files& files, RunId run, TemporaryFile& file, std::optional<Digest> digest) {
+  const auto checked = check_records(files, file.path(), FileKind::kModuleLog, run);
+  if (checked && digest.value_or(checked->digest) == checked->digest)
+    file.put_in_place(files, kept_path(run, layout::kKeptPrefix, checked->digest));
 }
 
 Bytes fragments_file(Files& files, RunId run, ModuleId module) {
@@ -71,7 +86,7 @@ void keep_fragments(Files& files, RunId run, ByteView file) {
   for (const ByteView record : scan_records(file, FileKind::kModuleLog, run).records) {
     if (held.insert(key_of(decode<LogRecord>(record))).second) append_record(lacking, record, run);
   }
-  if (held.size() > before) keep(files, run, layout::kFragmentsPrefix, lacking);
+  if (held.size() > before) files.replace(kept_path(run, layout::kFragmentsPrefix, hash(lacking)), lacking);
 }
 
 void cut_damaged_segments(Files& files, const Setup& setup) {

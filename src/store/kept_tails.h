@@ -3,12 +3,15 @@
 #pragma once
 
 #include "store/log_segments.h"
+#include "store/transfer.h"
 
 namespace myelin {
 
 Bytes kept_tails_file(RunId run, const std::map<ModuleId, Tail>& tails);
-// Throws DecodeError and DiskError.
-void keep_tails(Files& files, RunId run, ByteView file);
+// The same of a log that was recovered in outline, whose records stay in their files. Throws DiskError.
+Payload kept_tails_payload(Files& files, RunId run, const RecoveredLog& outline);
+// Unless the file is damaged, or is not the payload with that digest, if one is given. Throws DiskError.
+void keep_tails(Files& files, RunId run, TemporaryFile& file, std::optional<Digest> digest);
 
 // Every record of the module that can be read. Logs that are damaged in different places may add up to a
 // whole tail.

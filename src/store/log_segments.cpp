@@ -17,8 +17,8 @@ namespace {
 struct Found {
   std::map<Tick, BlockPtr> blocks;
   std::map<Tick, CheckpointPtr> checkpoints;
-  std::map<Tick, RecordPlace> places;  // of the blocks
-  Tick last_written = -1;              // a block's first tick
+  std::map<Tick, FileExtent> places;  // of the blocks
+  Tick last_written = -1;             // a block's first tick
 };
 
 // The chain through `base`, if its blocks are there from the start of its chunk.
@@ -91,7 +91,7 @@ LogRecord strip(const LogRecord& record, Tick record_from) {
 }
 
 // Kept tails were compared before they were copied, so they count before what this node wrote.
-void collect(const LogRecord& record, const RecordPlace& place, bool kept, std::map<ModuleId, Found>& found) {
+void collect(const LogRecord& record, const FileExtent& place, bool kept, std::map<ModuleId, Found>& found) {
   if (const auto* block = std::get_if<BlockPtr>(&record)) {
     Found& pieces = found[(*block)->module];
     BlockPtr& held = pieces.blocks[(*block)->from];
@@ -176,7 +176,7 @@ void append_to_segment(Files& files, RunId run, SegmentNumber segment, bool is_n
   files.sync(path);
 }
 
-BlockPtr read_block(Files& files, RunId run, const RecordPlace& place) {
+BlockPtr read_block(Files& files, RunId run, const FileExtent& place) {
   Bytes file = file_header(FileKind::kModuleLog, run);
   try {
     append(file, files.read_part(*place.path, place.offset, place.size));
@@ -197,7 +197,7 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
   std::set<ModuleId> with_record_only;
   Bytes framing;
   append_record(framing, {}, setup.id);
-  RecordPlace place;
+  FileExtent place;
   std::set<RecordKey> keys;
   const auto take = [&](const std::string& name, const SegmentRecord& stored) {
     const bool kept = !number_of(name);
@@ -223,6 +223,7 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
       LogRecord link = strip(record, *only_record_from);
       if (block != nullptr)
         log.items[std::get<BlockPtr>(link)] = {hash((*block)->record), (*block)->record.size()};
+      log.origins[link] = place;
       record = std::move(link);
     }
     if (doubtful && !before_damage) before_damage = found;

@@ -6,7 +6,7 @@
 #include <optional>
 #include <variant>
 
-#include "platform/files.h"
+#include "platform/record_file.h"
 #include "store/salvage.h"
 #include "store/tail.h"
 
@@ -44,15 +44,8 @@ bool read_segment(Files& files, const std::string& path, RunId run,
 void append_to_segment(Files& files, RunId run, SegmentNumber segment, bool is_new,
                        const std::vector<LogRecord>& records);
 
-// Where a record is, with its framing.
-struct RecordPlace {
-  std::shared_ptr<const std::string> path;
-  std::size_t offset = 0;
-  std::size_t size = 0;
-};
-
 // Null if it is no longer there, or is damaged. Throws DiskError if it cannot be read.
-BlockPtr read_block(Files& files, RunId run, const RecordPlace& place);
+BlockPtr read_block(Files& files, RunId run, const FileExtent& place);
 
 // Of a block's item in the record.
 struct ItemSummary {
@@ -69,10 +62,11 @@ struct RecoveredLog {
   SegmentNumber next_segment = 0;
   std::vector<std::string> problems;          // anything wrong but a last write that was cut short
   std::map<std::string, std::string> unread;  // by path, those of the problems that are errors and may pass
-  std::map<ModuleId, std::map<Tick, RecordPlace>> places;  // of the blocks
-  std::map<ModuleId, Digest> fragments;   // of the keys of all intact records, in a chain or not
-  std::map<ModuleId, Salvage> salvage;    // with problems, or records that are in no tail
-  std::map<BlockPtr, ItemSummary> items;  // with `only_record_from`
+  std::map<ModuleId, std::map<Tick, FileExtent>> places;  // of the blocks
+  std::map<ModuleId, Digest> fragments;     // of the keys of all intact records, in a chain or not
+  std::map<ModuleId, Salvage> salvage;      // with problems, or records that are in no tail
+  std::map<BlockPtr, ItemSummary> items;    // with `only_record_from`
+  std::map<LogRecord, FileExtent> origins;  // likewise: where the whole records are
 };
 
 // How much of a record is kept in memory.

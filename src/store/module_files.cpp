@@ -1,6 +1,7 @@
 #include "store/module_files.h"
 
 #include "base/errors.h"
+#include "base/hash.h"
 #include "store/file_numbers.h"
 #include "store/layout.h"
 #include "store/snapshots.h"
@@ -32,12 +33,20 @@ Bytes read_module_file(Files& files, RunId run, const FileId& id) {
   return is_module_file(file, run, id) ? file : Bytes();
 }
 
+std::optional<CheckedFile> check_module_file(Files& files, const std::string& path, RunId run,
+                                             const FileId& id) {
+  if (id.kind == Kind::kSnapshot) return check_snapshot_file(files, path, run, id.module, id.number);
+  const Bytes file = files.read_if_there(path);
+  if (!is_module_file(file, run, id)) return std::nullopt;
+  return CheckedFile{.bytes = file.size(), .digest = hash(file)};
+}
+
 Bytes read_durable_file(Files& files, RunId run, const FileId& id) {
   return files.is_unsynced(path_of(run, id)) ? Bytes() : read_module_file(files, run, id);
 }
 
 void drop_if_damaged(Files& files, RunId run, const FileId& id) {
-  if (read_module_file(files, run, id).empty()) files.remove(path_of(run, id));
+  if (!check_module_file(files, path_of(run, id), run, id)) files.remove(path_of(run, id));
 }
 
 void write_module_file(Files& files, RunId run, const FileId& id, ByteView file) {

@@ -1,7 +1,7 @@
 // A module's files that never change: the pieces of its synapse lists, its checkpoints' pages, its snapshots.
 #pragma once
 
-#include "platform/files.h"
+#include "platform/record_file.h"
 #include "protocol/list_file.h"
 #include "store/tail.h"
 
@@ -11,6 +11,9 @@ std::string path_of(RunId run, const FileId& id);
 bool is_module_file(ByteView file, RunId run, const FileId& id);
 // The file's bytes, or none if it is missing or damaged. Throws DiskError if it cannot be read.
 Bytes read_module_file(Files& files, RunId run, const FileId& id);
+// Nothing unless the file at `path` is that one, and whole. A snapshot is never all in memory for this.
+std::optional<CheckedFile> check_module_file(Files& files, const std::string& path, RunId run,
+                                             const FileId& id);
 // For counting it as a copy: none either if a power cut could take it.
 Bytes read_durable_file(Files& files, RunId run, const FileId& id);
 // Only if it is read, and found damaged.

@@ -74,13 +74,14 @@ void SnapshotStore::complete() {
 void SnapshotStore::check(std::uint32_t number) {
   checking_ = number;
   pages_ = std::make_shared<std::vector<FileId>>();
-  fetcher_.fetch({FileId::Kind::kSnapshot, module_, number},
-                 [run = context_.run, module = module_, number, pages = pages_](ByteView file) {
-                   const CheckpointPtr checkpoint =
-                       open_snapshot_file(file, *run, module, number).value_or(Snapshot()).checkpoint;
-                   for (std::size_t page = 0; checkpoint && page < checkpoint->pages.size(); ++page)
-                     pages->push_back(page_of(run->options, *checkpoint, page));
-                 });
+  const FileId id{FileId::Kind::kSnapshot, module_, number};
+  if (!learns(*context_.run, module_)) return fetcher_.fetch(id);
+  fetcher_.fetch(id, [run = context_.run, module = module_, number, pages = pages_](ByteView file) {
+    const CheckpointPtr checkpoint =
+        open_snapshot_file(file, *run, module, number).value_or(Snapshot()).checkpoint;
+    for (std::size_t page = 0; checkpoint && page < checkpoint->pages.size(); ++page)
+      pages->push_back(page_of(run->options, *checkpoint, page));
+  });
 }
 
 void SnapshotStore::hear(const FileFetcher::Attempt& attempt) {

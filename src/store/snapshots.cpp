@@ -46,14 +46,23 @@ bool is_kept(const RunOptions& options, const Checkpoint& checkpoint) {
 
 void write_snapshot(Files& files, RunId run, std::uint32_t number, const Snapshot& snapshot) {
   const ModuleId module = snapshot.checkpoint->module;
-  const Bytes record = encode(snapshot);
+  Bytes record;
+  record.reserve(encoded_size(snapshot));
+  append_encoded(record, snapshot);
   if (record.size() > UINT32_MAX) throw RunError("a snapshot holds 4 GiB of a module: cut it with --split");
-  files.replace(layout::snapshot(run, module, number),
-                single_record_file(FileKind::kSnapshot, record, salt_of(run, module, number)));
+  Bytes framing = file_header(FileKind::kSnapshot, salt_of(run, module, number));
+  append_record_header(framing, record, salt_of(run, module, number));
+  files.replace_with_parts(layout::snapshot(run, module, number), std::array<ByteView, 2>{framing, record});
 }
 
 bool is_snapshot_file(ByteView file, RunId run, ModuleId module, std::uint32_t number) {
   return single_record(file, FileKind::kSnapshot, salt_of(run, module, number)).has_value();
+}
+
+std::optional<CheckedFile> check_snapshot_file(Files& files, const std::string& path, RunId run,
+                                               ModuleId module, std::uint32_t number) {
+  const auto checked = check_records(files, path, FileKind::kSnapshot, salt_of(run, module, number));
+  return checked && checked->records == 1 ? checked : std::nullopt;
 }
 
 std::optional<Snapshot> open_snapshot_file(ByteView file, const Setup& setup, ModuleId module,

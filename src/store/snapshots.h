@@ -32,6 +32,9 @@ bool is_kept(const RunOptions& options, const Checkpoint& checkpoint);
 // `number` is the place in RunOptions::snapshots.
 void write_snapshot(Files& files, RunId run, std::uint32_t number, const Snapshot& snapshot);
 bool is_snapshot_file(ByteView file, RunId run, ModuleId module, std::uint32_t number);
+// The same for the file at `path`, which is read a part at a time. Throws DiskError.
+std::optional<CheckedFile> check_snapshot_file(Files& files, const std::string& path, RunId run,
+                                               ModuleId module, std::uint32_t number);
 // Nothing if it is damaged. Throws DecodeError.
 std::optional<Snapshot> open_snapshot_file(ByteView file, const Setup& setup, ModuleId module,
                                            std::uint32_t number);

@@ -18,6 +18,7 @@
 #include "platform/posix/descriptor.h"
 #include "platform/posix/descriptor_budget.h"
 #include "platform/posix/disk_watch.h"
+#include "platform/temporary_file.h"
 
 namespace myelin::posix {
 namespace {
@@ -25,7 +26,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kMaxOpenFiles = 256;
-constexpr char kTemporaryPrefix[] = ".replacing-";
 
 bool is_temporary(const fs::path& path) { return path.filename().string().starts_with(kTemporaryPrefix); }
 
@@ -405,8 +405,8 @@ void sync_into_parent(const std::filesystem::path& path) {
 }
 
 std::string name_to_be(const std::string& temporary) {
-  const std::size_t dash = temporary.find('-', std::string_view(posix::kTemporaryPrefix).size());
-  if (!temporary.starts_with(posix::kTemporaryPrefix) || dash == std::string::npos) return {};
+  const std::size_t dash = temporary.find('-', std::string_view(kTemporaryPrefix).size());
+  if (!temporary.starts_with(kTemporaryPrefix) || dash == std::string::npos) return {};
   return temporary.substr(dash + 1);
 }
 

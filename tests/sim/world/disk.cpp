@@ -3,11 +3,15 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "platform/temporary_file.h"
 
 namespace myelin::sim {
 namespace {
 
 constexpr Nanos kRemovalBecomesDurable = 5 * kSecond;
+
+// A real node would remove those that a crash leaves.
+bool is_temporary(const std::string& path) { return path.find(kTemporaryPrefix) != std::string::npos; }
 
 }  // namespace
 
@@ -39,7 +43,7 @@ std::vector<std::string> Disk::list(const std::string& folder) {
   std::vector<std::string> names;
   for (auto at = files_.lower_bound(prefix); at != files_.end() && at->first.starts_with(prefix); ++at) {
     const std::string rest = at->first.substr(prefix.size());
-    names.push_back(rest.substr(0, rest.find('/')));
+    if (!is_temporary(rest)) names.push_back(rest.substr(0, rest.find('/')));
   }
   std::ranges::sort(names);
   names.erase(std::unique(names.begin(), names.end()), names.end());
@@ -184,10 +188,14 @@ void Disk::damage(const std::string& path, Damage damage) {
   }
 }
 
+std::size_t Disk::temporary_files() const {
+  return std::ranges::count_if(files_, [](const auto& file) { return is_temporary(file.first); });
+}
+
 Nanos Disk::oldest(const std::string& folder, std::size_t ignored_bytes) const {
   Nanos oldest = kNever;
   for (const auto& [path, file] : files_) {
-    if (path.starts_with(folder) && file.bytes.size() > ignored_bytes)
+    if (path.starts_with(folder) && !is_temporary(path) && file.bytes.size() > ignored_bytes)
       oldest = std::min(oldest, file.created);
   }
   return oldest;
@@ -195,7 +203,9 @@ Nanos Disk::oldest(const std::string& folder, std::size_t ignored_bytes) const {
 
 std::map<std::string, std::size_t> Disk::sizes() const {
   std::map<std::string, std::size_t> sizes;
-  for (const auto& [path, file] : files_) sizes[path] = file.bytes.size();
+  for (const auto& [path, file] : files_) {
+    if (!is_temporary(path)) sizes[path] = file.bytes.size();
+  }
   return sizes;
 }
 

@@ -48,6 +48,7 @@ class Disk final : public Files {
   void damage(const std::string& path, Damage damage);
 
   std::map<std::string, std::size_t> sizes() const;  // by path
+  std::size_t temporary_files() const;               // which that leaves out
   // When the oldest of a folder's larger files was first appended to; kNever without one.
   Nanos oldest(const std::string& folder, std::size_t ignored_bytes) const;
   std::uint64_t syncs() const { return syncs_; }

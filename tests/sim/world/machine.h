@@ -37,7 +37,8 @@ class Machine final : public Host {
 
   std::uint32_t id() const { return id_; }
   Speed speed;
-  std::int64_t memory = 0;  // as Host::memory_limit has it
+  std::int64_t memory = 0;                  // as Host::memory_limit has it
+  std::size_t most_small_bytes = SIZE_MAX;  // see Host::small_bytes
   Clock& clock() { return clock_; }
   Disk& files() { return disk_; }  // assign to it to swap the disk
 
@@ -72,6 +73,7 @@ class Machine final : public Host {
   // For measuring: told of each change of that, and whether the code is the actor's own.
   static inline thread_local std::function<void(const Machine*, bool own_thread)> on_switch;
 
+  std::size_t small_bytes(std::size_t usual) override { return std::min(usual, most_small_bytes); }
   Nanos now() override { return clock_.now(); }
   std::uint64_t random() override { return timeline_.random().next(); }
   Nanos cpu_used() override { return cpu_; }

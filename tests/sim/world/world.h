@@ -13,7 +13,7 @@ namespace myelin::sim {
 class World : public Timeline {
  public:
   World(std::uint64_t seed, std::uint32_t nodes) : Timeline(seed), network_(*this, machines_, nodes) {
-    while (machines_.size() < nodes) add_client();
+    while (machines_.size() < nodes) add_client().most_small_bytes = seed % 4 == 3 ? 256 : SIZE_MAX;
   }
 
   // The nodes, by their Peer numbers, and then the clients.

@@ -22,7 +22,7 @@ class ModuleLogTest : public ::testing::Test, protected testing::LoneNode {
   }
 
   void damage_block(Tick from) {
-    const RecordPlace place = recover_log(files(), *context.run).places.at(0).at(from);
+    const FileExtent place = recover_log(files(), *context.run).places.at(0).at(from);
     Bytes segment = files().read(*place.path);
     segment[place.offset + place.size / 2] ^= 1;
     files().replace(*place.path, segment);

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "platform/host.h"
+
+namespace myelin {
+
+// Files::list leaves such names out, and a starting node removes the files.
+inline constexpr char kTemporaryPrefix[] = ".replacing-";
+
+// A file that is written a part at a time, and that counts for nothing until it is put in place. One thread
+// may use it at a time. After a DiskError the file is gone, and later calls throw too.
+class TemporaryFile {
+ public:
+  // It will be in the same folder as that path.
+  explicit TemporaryFile(const std::string& neighbour);
+
+  const std::string& path() const { return path_; }
+  std::size_t size() const { return size_; }
+  bool is_unused() const { return size_ == 0 && !gone_; }
+
+  void append(Files& files, ByteView bytes);
+  // Durable on return.
+  void put_in_place(Files& files, const std::string& target);
+  // Never throws. It does nothing to a file that is in place.
+  void discard(Files& files);
+
+ private:
+  void change(Files& files, const std::function<void()>& calls);
+
+  std::string path_;
+  std::size_t size_ = 0;
+  std::size_t synced_ = 0;
+  bool gone_ = false;
+};
+
+// After the jobs that the lane has now.
+void discard_later(Host& host, DiskLane lane, std::shared_ptr<TemporaryFile> file);
+
+}  // namespace myelin
