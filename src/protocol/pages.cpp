@@ -8,7 +8,9 @@
 namespace myelin {
 namespace {
 
-constexpr std::size_t kRecords = 3;
+constexpr std::size_t kRecords = 3;  // without the sums
+constexpr std::size_t kSectorBytes = 1024;
+using SectorSum = std::uint32_t;
 
 Digest salt_of(const FileId& id) { return hash(bytes_of(std::vector<std::int64_t>{id.module, id.number})); }
 
@@ -17,11 +19,43 @@ Digest chain(ByteView record_header, Digest digest) { return hash(record_header,
 
 // None unless the file is whole, and has that digest.
 std::vector<ByteView> records_of(ByteView file, const FileId& id) {
-  const ScannedFile scanned = scan_records(file, FileKind::kPage, salt_of(id));
+  ScannedFile scanned = scan_records(file, FileKind::kPage, salt_of(id));
+  if (scanned.records.size() == kRecords + 1) scanned.records.pop_back();
   Digest digest = 0;
   for (const ByteView record : scanned.records)
     digest = chain({record.data() - kRecordHeaderBytes, kRecordHeaderBytes}, digest);
   return scanned.whole && (id.digest == 0 || id.digest == digest) ? scanned.records : std::vector<ByteView>();
+}
+
+ByteView stretch_of(ByteView file, std::size_t offset, std::size_t most) {
+  const ByteView rest = file.subspan(std::min(offset, file.size()));
+  return rest.first(std::min(most, rest.size()));
+}
+
+Bytes sums_of(ByteView bytes) {
+  std::vector<SectorSum> sums;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kSectorBytes)
+    sums.push_back(hash(stretch_of(bytes, offset, kSectorBytes)));
+  return {bytes_of(sums).begin(), bytes_of(sums).end()};
+}
+
+// Takes from `other` the sectors that match either copy's sum. The record's checksums then have the last
+// word.
+Bytes with_good_sectors(ByteView one, ByteView other) {
+  Bytes file(one.begin(), one.end());
+  if (one.size() < kSectorBytes) return file;
+  constexpr std::size_t kEach = kSectorBytes + sizeof(SectorSum);
+  const std::size_t sectors = (one.size() - kRecordHeaderBytes + kEach - 1) / kEach;
+  const std::size_t sums = one.size() - sectors * sizeof(SectorSum);
+  for (std::size_t index = 0; index < sectors; ++index) {
+    const ByteView sector =
+        stretch_of(stretch_of(other, 0, sums - kRecordHeaderBytes), index * kSectorBytes, kSectorBytes);
+    const auto vouches = [&, sum = sums_of(sector)](ByteView copy) {
+      return std::ranges::equal(sum, stretch_of(copy, sums + index * sizeof(SectorSum), sizeof(SectorSum)));
+    };
+    if (vouches(one) || vouches(other)) std::ranges::copy(sector, file.data() + index * kSectorBytes);
+  }
+  return file;
 }
 
 }  // namespace
@@ -78,10 +112,20 @@ PageFile::PageFile(const FileId& file, const PageHead& head, Bytes state, Bytes 
   add(std::move(synapses));
 }
 
+Bytes sector_sums(const PageFile& page) {
+  Bytes file;
+  for (const Bytes& part : page.parts) append(file, part);
+  Bytes record;
+  append_record(record, sums_of(file), salt_of(page.id));
+  return record;
+}
+
 bool is_page_file(ByteView file, const FileId& id) { return records_of(file, id).size() == kRecords; }
 
 Bytes mend_page_file(ByteView one, ByteView other, const FileId& id) {
-  return mend_records(one, other, FileKind::kPage, salt_of(id));
+  if (one.size() < other.size()) std::swap(one, other);
+  return mend_records(with_good_sectors(one, other), with_good_sectors(other, one), FileKind::kPage,
+                      salt_of(id));
 }
 
 Digest digest_of_page(const std::function<Bytes(std::size_t offset, std::size_t size)>& read) {

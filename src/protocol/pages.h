@@ -69,6 +69,8 @@ struct PageFile {
   FileId id;
   std::vector<Bytes> parts;
 };
+// A last record for its file, which counts for no digest: a checksum of each KiB before it, for mending.
+Bytes sector_sums(const PageFile& page);
 using PageFilePtr = std::shared_ptr<const PageFile>;
 
 struct PageContent {

@@ -30,8 +30,10 @@ void PageStore::write(const PageFilePtr& page) {
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
       [run = context_.run->id, page](Files& files) {
-        files.replace_with_parts(path_of(run, page->id),
-                                 std::vector<ByteView>(page->parts.begin(), page->parts.end()));
+        const Bytes sums = sector_sums(*page);
+        std::vector<ByteView> parts(page->parts.begin(), page->parts.end());
+        parts.emplace_back(sums);
+        files.replace_with_parts(path_of(run, page->id), parts);
         return true;
       },
       [this, page](bool written, const std::string& error) {

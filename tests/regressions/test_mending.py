@@ -25,11 +25,9 @@ from lab import ON_CLUSTER, Lab
 from models import cells
 from robots import start_run
 from small_models import paged_learner, placed, ring, sensor
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 MANY_SNAPSHOTS = [f"--snapshot-at={tick}" for tick in range(100, 3000, 100)]
-# Now and then `resume` does without the damaged page.
-TOO_MANY_PLACES = pytest.mark.xfail(raises=BrokenPromise, strict=False, reason="only ten places are searched")
 
 
 def set_mode(paths, mode):
@@ -119,14 +117,14 @@ def test_a_damaged_page_is_kept_while_its_other_copy_cannot_be_read(cli, where):
         assert [copy.read_bytes() for copy in copies] == [whole, whole]
 
 
-@pytest.mark.parametrize("places", [3, 10, pytest.param(14, marks=TOO_MANY_PLACES)])
+@pytest.mark.parametrize("places", [3, 14, 80])
 def test_damage_that_alternates_between_a_pages_copies_is_mended(cli, places):
     cli("run", cli.write(paged_learner()), "--out", "run", "--ticks", 10_000, *QUICK, *WHOLE)
     name = min(page.name for page in Path().glob("run/nodes/*/*/pages/0/*"))
     copies = list(Path().glob(f"run/nodes/*/*/pages/0/{name}"))
     assert len(copies) == 2
     for place in range(places):
-        flip_at_share(copies[place % 2], 0.3 + 0.04 * place)
+        flip_at_share(copies[place % 2], 0.3 + 0.56 * place / places)
 
     resume = attempt(cli, "resume", "run", "--ticks", 11_000)
 
@@ -139,8 +137,8 @@ def test_a_fork_recomputes_a_page_whose_copies_cannot_mend_each_other(cli):
     cli("fork", "run", "--at", 10_000, "--ticks", 11_000, "--out", "before", *QUICK)
     name = min(page.name for page in Path().glob("run/nodes/*/*/pages/0/*"))
     copies = list(Path().glob(f"run/nodes/*/*/pages/0/{name}"))
-    for place in range(80):
-        flip_at_share(copies[place % 2], 0.1 + 0.01 * place)
+    for copy in copies:
+        flip_at_share(copy, 0.5)
 
     resume = attempt(cli, "resume", "run", "--ticks", 11_000)
     fork = attempt(cli, "fork", "run", "--at", 10_000, "--ticks", 11_000, "--out", "after", *QUICK)
