@@ -110,13 +110,14 @@ class DiskScan {
     }
     if (modules.empty()) return false;
     const auto needed = [&](const RecordKey& key) {
-      return key.tick < from.at(key.module) ? Load::kLink : Load::kAll;
+      return key.tick < from.at(key.module) ? Load::kLink : Load::kSpilled;
     };
     for (const auto& [module, tail] : recover_log(files_, *setup_, std::nullopt, modules, needed).tails) {
       for (const std::uint32_t number : holdings_[module].unwritten_snapshots) {
-        const auto snapshot = snapshot_to_keep(setup_->options, tail, number);
-        if (snapshot && snapshot->checkpoint->tick >= from.at(module))
-          write_snapshot(files_, run_, number, *snapshot);
+        auto snapshot = snapshot_to_keep(setup_->options, tail, number);
+        if (!snapshot || snapshot->checkpoint->tick < from.at(module)) continue;
+        unspill(files_, snapshot->blocks);
+        write_snapshot(files_, run_, number, *snapshot);
       }
     }
     return true;

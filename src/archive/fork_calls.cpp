@@ -13,18 +13,25 @@ namespace myelin::archive {
 namespace {
 
 void put(Files& files, RunId run, const PutChunk& chunk) {
-  MYELIN_WELL_FORMED(chunk.start >= 0 && chunk.start % kChunkPositions == 0);
-  MYELIN_WELL_FORMED(chunk.items.size() == items_per_chunk(chunk.stream));
-  write_chunk(files, run, chunk.stream, chunk.start, chunk.items);
+  const auto& [stream, start, items, first] = chunk;
+  MYELIN_WELL_FORMED(start >= 0 && start % kChunkPositions == 0);
+  MYELIN_WELL_FORMED(!items.empty() && first + items.size() <= items_per_chunk(stream));
+  if (items.size() == items_per_chunk(stream)) return write_chunk(files, run, stream, start, items);
+  const std::string path = layout::chunk(run, stream, start);
+  if (first == 0) files.remove(path);
+  append_to_chunk(files, run, stream, start, first, items);
+  files.sync(path);
+  if (first + items.size() == items_per_chunk(stream) && !check_chunk(files, path, run, stream, start))
+    throw DiskError(path + " has not been written whole");
 }
 
 // A segment for each module. The node joins them when it opens the run.
 void put(Files& files, RunId run, const PutTail& request) {
   const auto& [checkpoint, blocks] = request.tail.fields();
-  MYELIN_WELL_FORMED(checkpoint && std::ranges::count(blocks, nullptr) == 0);
+  MYELIN_WELL_FORMED((checkpoint || !blocks.empty()) && std::ranges::count(blocks, nullptr) == 0);
   std::vector<LogRecord> records(blocks.begin(), blocks.end());
-  records.emplace_back(checkpoint);
-  append_to_segment(files, run, checkpoint->module, true, records);
+  if (checkpoint) records.emplace_back(checkpoint);
+  append_to_segment(files, run, key_of(records.back()).module, !request.continues, records);
 }
 
 void put(Files& files, RunId run, const PutLog& request) {
@@ -33,6 +40,27 @@ void put(Files& files, RunId run, const PutLog& request) {
 }
 
 void put(Files& files, RunId run, const PutPage& page) { write_module_file(files, run, page.id, page.file); }
+
+// Nothing is recomputed from a block after the snapshot's tick.
+BlockPtr abridge(Files& files, const BlockPtr& spilled, Tick tick) {
+  auto block = std::make_shared<Block>(*with_spikes(spilled));
+  if (block->from < tick) block->intake = unspill(files, spilled)->intake;
+  return block;
+}
+
+template <class Item>
+std::vector<std::vector<Item>> in_portions(std::vector<Item> items, const auto& size_of) {
+  constexpr std::size_t kPortionBytes = 4 << 20;
+  std::vector<std::vector<Item>> portions(1);
+  for (std::size_t bytes = 0; Item & item : items) {
+    if (bytes >= kPortionBytes) {
+      portions.emplace_back();
+      bytes = 0;
+    }
+    bytes += std::invoke(size_of, portions.back().emplace_back(std::move(item)));
+  }
+  return portions;
+}
 
 }  // namespace
 
@@ -46,6 +74,11 @@ ForkAnswer get_snapshots(Files& files, const Setup& setup, const GetSnapshots& r
     if (bytes >= kAnswerBytesFromDisk) {
       answer.left_out.push_back(module);
       continue;
+    }
+    for (BlockPtr& block : snapshot.blocks) {
+      if (!is_spilled(block)) continue;
+      block = abridge(files, block, request.tick);
+      answer.abridged = true;
     }
     bytes += encoded_size(snapshot);
     answer.snapshots.push_back(std::move(snapshot));
@@ -68,6 +101,24 @@ ForkAnswer serve(Files& files, RunId run, const ForkRequest& request, const Trus
     return ForkAnswer{.page = read_module_file(files, run, page.id)};
   };
   return std::visit(Overloaded{fetch, read, store}, request);
+}
+
+std::vector<ForkRequest> split_request(ForkRequest request) {
+  std::vector<ForkRequest> requests;
+  if (auto* chunk = std::get_if<PutChunk>(&request)) {
+    for (std::uint32_t next = 0;
+         std::vector<Bytes> & items : in_portions(std::move(chunk->items), std::ranges::size)) {
+      const std::uint32_t first = std::exchange(next, next + items.size());
+      requests.emplace_back(PutChunk{chunk->stream, chunk->start, std::move(items), first});
+    }
+  } else if (auto* tail = std::get_if<PutTail>(&request)) {
+    for (std::vector<BlockPtr>& blocks : in_portions(std::move(tail->tail.blocks), &Block::bytes))
+      requests.emplace_back(PutTail{{nullptr, std::move(blocks)}, !requests.empty()});
+    std::get<PutTail>(requests.back()).tail.checkpoint = tail->tail.checkpoint;
+  } else {
+    requests.push_back(std::move(request));
+  }
+  return requests;
 }
 
 ForkRequest decode_request(ByteView request) {

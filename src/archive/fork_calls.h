@@ -26,13 +26,15 @@ struct PutChunk {
   StreamId stream = 0;
   std::int64_t start = 0;
   std::vector<Bytes> items;
-  MYELIN_FIELDS(stream, start, items)
+  std::uint32_t first = 0;  // of the chunk's items: a large one comes in several requests, in order
+  MYELIN_FIELDS(stream, start, items, first)
 };
 
-// The blocks begin with their chunk.
+// The blocks begin with their chunk. Of several requests for one tail, only the last has the checkpoint.
 struct PutTail {
   Snapshot tail;
-  MYELIN_FIELDS(tail)
+  bool continues = false;
+  MYELIN_FIELDS(tail, continues)
 };
 
 struct PutLog {
@@ -53,13 +55,16 @@ struct ForkAnswer {
   std::vector<ModuleId> left_out;  // to keep the answer small: the disk has these too
   Bytes page;                      // empty if the disk has no good copy
   std::string error;               // of a file that could not be read, and may be one of the snapshots
-  MYELIN_FIELDS(snapshots, left_out, page, error)
+  bool abridged = false;  // their blocks may lack the values of probes and actuators, which the record has
+  MYELIN_FIELDS(snapshots, left_out, page, error, abridged)
 };
 
 // All throw RunError. What is stored is durable on return.
 ForkAnswer get_snapshots(Files& files, const Setup& setup, const GetSnapshots& request,
                          const TrustPage& trust = {});
 ForkAnswer serve(Files& files, RunId run, const ForkRequest& request, const TrustPage& trust = {});
+// The same as requests of a few megabytes each, so that a node need not hold a whole chunk or tail.
+std::vector<ForkRequest> split_request(ForkRequest request);
 ForkRequest decode_request(ByteView request);
 
 // Of an encoded request or answer, what one message carries.

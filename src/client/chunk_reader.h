@@ -9,11 +9,12 @@ namespace myelin {
 // Reads a stream a chunk at a time, in order to copy it.
 class ChunkReader {
  public:
-  // The request begins with a chunk, and ends within what is saved.
+  // The request begins with an item, and ends within what is saved.
   ChunkReader(StreamReader& reader, RecordStream::Request request, std::function<bool()> interrupted);
 
-  // The next chunk's items, as far as the request goes. None after that. Throws RunError.
-  std::vector<Bytes> next();
+  // The items up to the end of their chunk or of the request, or fewer if they have `enough` bytes. None
+  // after that. Throws RunError.
+  std::vector<Bytes> next(std::size_t enough = SIZE_MAX);
 
  private:
   StreamReader& reader_;

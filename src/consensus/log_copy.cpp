@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "consensus/log_file.h"
+#include "platform/temporary_file.h"
 
 namespace myelin {
 namespace {
@@ -58,8 +59,14 @@ std::string earlier_logs(const std::string& folder) { return folder + "-earlier"
 // Under names that differ for different content, so that nothing is ever replaced there.
 void copy_log_aside(Files& files, const std::string& folder) {
   for (const std::string& name : files.list(folder)) {
-    const Bytes file = files.read((folder + "/").append(name));
-    files.replace(fmt::format("{}/{:016x}-{}", earlier_logs(folder), hash(file, 0), name), file);
+    const std::string path = (folder + "/").append(name);
+    Bytes part;
+    std::size_t offset = 0;
+    const auto next_part = [&] {
+      return ByteView(part = files.read_part(path, offset += part.size(), 1 << 20));
+    };
+    replace_with_copy(
+        files, fmt::format("{}/{:016x}-{}", earlier_logs(folder), hash_parts(next_part, 0), name), path);
   }
 }
 

@@ -88,18 +88,18 @@ void set_kept_pages_aside(Files& files, const Setup& setup, Tick end) {
 }
 
 void cut_module_log(Files& files, const Setup& setup, Tick end) {
-  const RecoveredLog log = recover_log(files, setup);
+  const RecoveredLog log =
+      recover_log(files, setup, std::nullopt, {}, [](const RecordKey& /*key*/) { return Load::kSpilled; });
   if (!log.unread.empty()) throw DiskError(log.unread.begin()->second);
-  const auto tails = cut_tails(setup, log, end);
+  const auto tails = cut_tails(files, setup, log, end);
   if (!tails) return;
   const std::string folder = layout::module_log(setup.id);
   const std::string path = segment_path(setup.id, log.next_segment);
-  const Bytes segment = kept_tails_file(setup.id, *tails);
   set_kept_pages_aside(files, setup, end);
   copy_log_aside(files, folder);
-  files.replace(path, segment);
+  write_tails(files, path, setup.id, *tails);
   remove_all_but(files, folder, path);
-  files.replace(path, segment);  // a power cut could undo the removals
+  replace_with_copy(files, path, path);  // a power cut could undo the removals
 }
 
 // The chunks and snapshots that go beyond what is kept.

@@ -113,11 +113,13 @@ class PastWriter {
 
  private:
   void store(const std::vector<NodeId>& nodes, archive::ForkRequest request) {
-    const auto shared = std::make_shared<const archive::ForkRequest>(std::move(request));
+    const auto shared =
+        std::make_shared<const std::vector<archive::ForkRequest>>(archive::split_request(std::move(request)));
     for (const NodeId node : nodes) {
       await_writes(kWritesAtOnce - 1);
-      writes_.push_back(std::async(disks_[node]->launch(),
-                                   [this, node, shared] { disks_[node]->call(fork_.id, *shared); }));
+      writes_.push_back(std::async(disks_[node]->launch(), [this, node, shared] {
+        for (const archive::ForkRequest& part : *shared) disks_[node]->call(fork_.id, part);
+      }));
     }
   }
 

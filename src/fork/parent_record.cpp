@@ -17,7 +17,8 @@ ParentRecord record_of(StreamReader& reader, const std::function<bool()>& interr
   return {reader.progress(), [&reader, interrupted](StreamId stream, std::int64_t from, std::int64_t to) {
             return std::bind_front(
                 &ChunkReader::next,
-                std::make_shared<ChunkReader>(reader, RecordStream::Request{stream, from, to}, interrupted));
+                std::make_shared<ChunkReader>(reader, RecordStream::Request{stream, from, to}, interrupted),
+                SIZE_MAX);
           }};
 }
 

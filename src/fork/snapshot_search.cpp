@@ -22,6 +22,7 @@ archive::ForkAnswer fetch(NodeDisk& disk, RunId run, Tick tick, std::vector<Modu
       archive::ForkAnswer answer = disk.call(run, archive::GetSnapshots{tick, modules});
       std::ranges::move(answer.snapshots, std::back_inserter(all.snapshots));
       modules = std::move(answer.left_out);
+      all.abridged |= answer.abridged;
       if (!answer.error.empty()) all.error = std::move(answer.error);
     }
   } catch (const RunError& error) {
@@ -77,7 +78,23 @@ class Search {
         const bool lasts = record_.progress.over() || is_kept(setup_.options, *snapshot.checkpoint);
         if (!(lasts || copies_pages) || !is_whole(snapshot) || !is_saved(snapshot)) continue;
         snapshot.pages = pages_on(node, snapshot.checkpoint);
-        if (lasts || copy_pages(snapshot)) found_[module] = std::move(snapshot);
+        if (!lasts && !copy_pages(snapshot)) continue;
+        if (given.abridged) complete(snapshot);
+        found_[module] = std::move(snapshot);
+      }
+    }
+  }
+
+  void complete(Snapshot& snapshot) const {
+    const auto next_items = record_.read(snapshot.checkpoint->module, snapshot.checkpoint->tick, tick_);
+    for (auto block = snapshot.blocks.begin(); block != snapshot.blocks.end() && (*block)->from < tick_;) {
+      std::vector<Bytes> items = next_items();
+      MYELIN_WELL_FORMED(!items.empty() && std::ssize(items) <= snapshot.blocks.end() - block);
+      for (Bytes& item : items) {
+        auto whole = std::make_shared<Block>(**block);
+        MYELIN_WELL_FORMED(decode_record_block(item).digest == whole->digest);
+        whole->record = std::move(item);
+        *block++ = std::move(whole);
       }
     }
   }

@@ -53,22 +53,25 @@ std::vector<Extent> extents(const Setup& setup, const Outcome& outcome) {
   return all;
 }
 
-// The streams take turns, so that several nodes serve at once.
+std::int64_t count_chunks(const std::vector<Extent>& all) {
+  std::int64_t positions = 0;
+  for (const Extent& extent : all) positions += round_up(extent.to - extent.from, kChunkPositions);
+  return positions / kChunkPositions;
+}
+
+// The streams take turns, so that several nodes serve at once. A few chunks, which may be large, make smaller
+// batches.
 std::vector<Extent> in_batches(const std::vector<Extent>& extents) {
-  constexpr std::int64_t kPositions = kChunksInBatch * kChunkPositions;
+  const std::int64_t positions =
+      std::clamp<std::int64_t>(count_chunks(extents) / batches_at_once(), 1, kChunksInBatch) *
+      kChunkPositions;
   std::vector<Extent> batches;
   for (const auto& [stream, from, to, home] : extents) {
-    for (std::int64_t start = from; start < to; start += kPositions)
-      batches.push_back({stream, start, std::min(start + kPositions, to), home});
+    for (std::int64_t start = from; start < to; start += positions)
+      batches.push_back({stream, start, std::min(start + positions, to), home});
   }
   std::ranges::stable_sort(batches, {}, &Extent::from);
   return batches;
-}
-
-std::int64_t count_chunks(const std::vector<Extent>& extents) {
-  std::int64_t positions = 0;
-  for (const Extent& extent : extents) positions += round_up(extent.to - extent.from, kChunkPositions);
-  return positions / kChunkPositions;
 }
 
 // `setup` gets the nodes that the outcome counts by, of which the run's folder may not know.
@@ -107,7 +110,7 @@ class Copier {
     const std::vector<Extent> batches = in_batches(extents);
     const std::int64_t chunks = count_chunks(extents);
     std::int64_t copied = 0;
-    // Each open batch fetches its next chunk while the others have their turns.
+    // Each open batch fetches its next items while the others have their turns.
     std::deque<OpenBatch> open;
     for (auto next = batches.begin(); next != batches.end() || !open.empty(); open.pop_front()) {
       for (; next != batches.end() && open.size() < most_batches_; ++next) {
@@ -116,8 +119,7 @@ class Copier {
                         open_files(to_.node_data(next->home))});
       }
       OpenBatch& batch = open.front();
-      copy_chunk(batch);
-      meter(++copied, chunks);
+      if (copy_next(batch)) meter(++copied, chunks);
       batch.next < batch.extent.to ? open.push_back(std::move(batch)) : start_sync(batch);
     }
   }
@@ -172,13 +174,20 @@ class Copier {
     std::unique_ptr<Files> files;
   };
 
-  void copy_chunk(OpenBatch& batch) {
-    std::vector<Bytes> items = batch.chunks.next();
+  // True at the end of a chunk.
+  bool copy_next(OpenBatch& batch) {
+    const StreamId stream = batch.extent.stream;
+    const std::int64_t step = positions_per_item(stream);
+    const std::int64_t start = round_down(batch.next, kChunkPositions);
+    const std::size_t first = (batch.next - start) / step;
+    std::vector<Bytes> items = batch.chunks.next(kAnswerBytesOverNetwork);
     for (const Bytes& item : items) bytes_ += item.size();
     // Readers stop at the run's end, so they never see the empty items that fill its last chunk.
-    items.resize(items_per_chunk(batch.extent.stream));
-    write_unsynced_chunk(*batch.files, to_.setup()->id, batch.extent.stream, batch.next, items);
-    batch.next += kChunkPositions;
+    if (batch.next + std::ssize(items) * step >= batch.extent.to)
+      items.resize(items_per_chunk(stream) - first);
+    append_to_chunk(*batch.files, to_.setup()->id, stream, start, first, items);
+    batch.next += std::ssize(items) * step;
+    return batch.next == start + kChunkPositions;
   }
 
   // Files that are synced once all are written share the file system's commits.

@@ -58,7 +58,7 @@ void Computation::poll(bool may_grow) {
   }
   const std::array told{orders.logged_end, orders.room_until, orders.pages_room_until};
   if (std::exchange(limits_, told) == told && !orders.checkpoint && !orders.wants_checkpoint &&
-      orders.pages.empty())
+      orders.pages.empty() && orders.logged.empty())
     return;
   orders.output = output_;
   port_.post([module = module_, orders = std::move(orders)](Scheduler& scheduler) mutable {
@@ -99,8 +99,11 @@ void Computation::offer_tail(RunnerOrders& orders) {
   if (checkpoint) offer_checkpoint(checkpoint, orders);
   if (bound_for() < tail.start()) return;
   handed_until_ = std::max(handed_until_, round_down(bound_for(), kBlockTicks));
-  for (; handed_until_ < tail.end(); handed_until_ += kBlockTicks)
-    orders.logged.push_back(tail.block_at(handed_until_));
+  for (; handed_until_ < tail.end(); handed_until_ += kBlockTicks) {
+    BlockPtr block = intake_.take(tail, handed_until_, std::max(bound_for(), taken_until_));
+    if (!block) break;
+    orders.logged.push_back(std::move(block));
+  }
   orders.logged_end = tail.end();
 }
 
@@ -112,17 +115,24 @@ void Computation::offer_checkpoint(const CheckpointPtr& checkpoint, RunnerOrders
   const Tick needed =
       std::max(first_whole_block(context_.run->options, tail), context_.progress.saved - kFeedHistory);
   for (Tick from = round_down(needed, kBlockTicks); from < checkpoint->tick; from += kBlockTicks)
-    orders.recent.push_back(tail.block_at(from));
+    orders.recent.push_back(with_spikes(tail.block_at(from)));
 }
 
-// Far enough that no tick waits while this thread is held up, unless blocks are large.
+// Far enough that no tick waits while this thread is held up, unless blocks are large, or the checkpoints of
+// snapshots.
 Tick Computation::room_until() const {
   constexpr std::size_t kMostBytesAhead = 8 << 20;
   constexpr std::size_t kMostBlocksAhead = 32;
   const Tail& tail = log_.tail(module_);
   const std::size_t fitting =
       tail.end() > tail.start() ? kMostBytesAhead / tail.block_at(tail.end() - 1)->bytes() : 0;
-  return tail.end() + static_cast<Tick>(std::clamp<std::size_t>(fitting, 2, kMostBlocksAhead)) * kBlockTicks;
+  const Tick until =
+      tail.end() + static_cast<Tick>(std::clamp<std::size_t>(fitting, 2, kMostBlocksAhead)) * kBlockTicks;
+  const std::vector<Tick>& snapshots = context_.run->options.snapshots;
+  const std::size_t state = tail.checkpoints().back()->state.size();
+  const std::size_t last = std::ranges::upper_bound(snapshots, tail.end() + kLongestReach) -
+                           snapshots.begin() + 1 + (state > 0 ? kMostBytesAhead / state : 0);
+  return last < snapshots.size() ? std::min(until, snapshots[last] - kLongestReach) : until;
 }
 
 void Computation::take(const BlockPtr& block, const CheckpointPtr& checkpoint, const PageFilePtr& page) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/intake_loader.h"
 #include "node/page_loader.h"
 #include "node/tick_port.h"
 #include "store/module_log.h"
@@ -50,6 +51,7 @@ class Computation {
   const bool learns_ = learns(*context_.run, module_);
   bool checkpoint_wanted_ = false;
   std::optional<PageLoader> loader_;
+  IntakeLoader intake_{context_.host};
   Tick taken_until_ = -1;  // from the runner
 
   // What the runner has been told.

@@ -141,9 +141,18 @@ bool Copy::disk_lags() const {
 }
 
 bool Copy::may_grow() const {
-  // A chunk needs only this node's disk, so saving may wait for it.
-  if (memory_is_short_ && disk_lags()) return false;
-  return has_room(tail(), context_.progress.saved, learns_, memory_is_short_);
+  // Each snapshot has a checkpoint in the tail. Without a pace to keep, nothing is gained by piling them up.
+  constexpr std::size_t kMostUnpacedBytes = 16 << 20;
+  const auto& checkpoints = tail().checkpoints();
+  const bool has_many = checkpoints.size() > 4 && !context_.run->options.snapshots.empty() &&
+                        checkpoints.size() * checkpoints.back()->state.size() >
+                            (context_.run->options.paced ? kMostTailBytes : kMostUnpacedBytes);
+  const bool is_short = memory_is_short_ || has_many;
+  // These need only this node's disk, so saving may wait for them.
+  if (log_.is_backed_up() || (memory_is_short_ && disk_lags()) ||
+      (is_short && snapshots_.lags(confirmed().tick)))
+    return false;
+  return has_room(tail(), context_.progress.saved, learns_, is_short);
 }
 
 void Copy::poll(Tick paced_limit, bool memory_is_short) {
@@ -214,12 +223,7 @@ void Copy::keep_record() {
     std::vector<BlockPtr> blocks;
     for (Tick tick = 0; tick < kChunkTicks; tick += kBlockTicks)
       blocks.push_back(tail().block_at(chunk_store_.archived() + tick));
-    chunk_store_.store([blocks = std::move(blocks)] {
-      std::vector<ByteView> items;
-      items.reserve(blocks.size());
-      for (const BlockPtr& block : blocks) items.emplace_back(block->record);
-      return items;
-    });
+    chunk_store_.store(std::move(blocks));
   }
   prune();
   if (chunk_store_.checked() == chunk_store_.archived() || !held() || old_chunks_wait()) return;
@@ -302,12 +306,12 @@ msg::CopyReport Copy::report(std::size_t most_blocks) const {
   return report;
 }
 
-std::optional<std::vector<Bytes>> Copy::recent_items(Tick from, const SavedDigest& vouched) const {
+std::optional<std::vector<BlockPtr>> Copy::recent_blocks(Tick from, const SavedDigest& vouched) const {
   if (!has_tick(from)) {
-    std::vector<Bytes> salvaged = log_.salvaged_items(module_, from, vouched);
+    std::vector<BlockPtr> salvaged = log_.salvaged_blocks(module_, from, vouched);
     return salvaged.empty() ? std::nullopt : std::optional(std::move(salvaged));
   }
-  return tail().items(from, served_until(from, vouched));
+  return tail().blocks(from, served_until(from, vouched));
 }
 
 Tick Copy::served_until(Tick from, const SavedDigest& vouched) const {

@@ -62,8 +62,8 @@ class Copy {
   const SavedDigest& confirmed() const { return confirmation_.confirmed(); }
   // How far an answer from that tick on is right.
   Tick served_until(Tick from, const SavedDigest& vouched) const;
-  // Items from that tick on, if they are still in memory. None unless they are confirmed or vouched for.
-  std::optional<std::vector<Bytes>> recent_items(Tick from, const SavedDigest& vouched = {}) const;
+  // Blocks from that tick on, if the tail still has them. None unless they are confirmed or vouched for.
+  std::optional<std::vector<BlockPtr>> recent_blocks(Tick from, const SavedDigest& vouched = {}) const;
   void doubt(Tick position) { chunk_store_.doubt(position); }
 
  private:

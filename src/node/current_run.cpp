@@ -85,9 +85,7 @@ void CurrentRun::receive(Peer from, Envelope& envelope) {
   }
   if (is_about_newcomers(message)) return current ? hear_of_newcomers(from, message) : void();
   // The pieces of a log are in memory, whatever has become of the disk.
-  const bool for_snapshot =
-      current && !is_client(from) && std::holds_alternative<msg::ParcelRequest>(message);
-  if (is_about_a_parcel(message) && !for_snapshot) return refounding_.receive(from, run, message, nullptr);
+  if (is_about_a_parcel(message)) return refounding_.receive(from, run, message, nullptr);
   if (RefoundingServer::takes(message)) {
     if (joining_) return;
     // One that is still preparing may be waiting for a member or a copy that only a founding can replace.

@@ -1,6 +1,5 @@
 #include "node/file_server.h"
 
-#include "protocol/large_messages.h"
 #include "store/module_files.h"
 
 namespace myelin {
@@ -9,9 +8,9 @@ namespace {
 constexpr std::size_t kMaxFileBacklog = 4 << 20;
 constexpr Nanos kKeptUnasked = 10 * kSecond;
 
-// Saving may be waiting for a list or a page, but never for a snapshot.
-Channel channel_for(const FileId& id) {
-  return id.kind == FileId::Kind::kSnapshot ? Channel::kPast : Channel::kFiles;
+// A usual page takes one round trip.
+std::size_t most_in_a_message(const FileId& id) {
+  return id.kind == FileId::Kind::kSnapshot ? 8 * kParcelPieceBytes : kAnswerBytesOverNetwork;
 }
 
 }  // namespace
@@ -19,12 +18,13 @@ Channel channel_for(const FileId& id) {
 void FileServer::receive(NodeId from, const msg::FileRequest& request) {
   constexpr std::size_t kMostReads = 64;
   const FileId& id = request.id;
-  const Channel channel = request.trickles ? Channel::kTrickle : channel_for(id);
+  const Channel channel = channel_for(id, request.trickles);
   if (const auto copy = copies_.find(id.module); copy != copies_.end()) copy->second.lend(from, id);
   const std::size_t backlog = context_.host.backlog(from, channel);
   if (const auto offered = offered_.find({from, id}); offered != offered_.end()) {
     offered->second.asked = context_.now;
-    if (backlog == 0) context_.send(from, notice_of(offered->second.parcel), channel);
+    offered->second.channel = channel;
+    if (backlog <= kMaxFileBacklog) offered->second.upload->receive(request.piece);
     return;
   }
   if (leaving_[{from, channel}].has(id, backlog) || backlog > kMaxFileBacklog ||
@@ -32,24 +32,22 @@ void FileServer::receive(NodeId from, const msg::FileRequest& request) {
     return;
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
-      [run = context_.run->id, generation = context_.run->generation, id](Files& files) {
-        // So large a snapshot is left to the archive, which copies in parts.
-        constexpr std::int64_t kLargestSnapshot = kMaxMessageBytes / 2;
-        if (id.kind == FileId::Kind::kSnapshot && files.size(path_of(run, id)) > kLargestSnapshot)
-          return std::pair<Bytes, Parcel>();
-        Bytes file = read_module_file(files, run, id);
-        if (!file.empty()) file = encode_envelope({run, msg::FileCopy{id, std::move(file)}, generation});
-        Parcel parcel = id.kind == FileId::Kind::kSnapshot && goes_as_parcel(file) ? Parcel(file) : Parcel();
-        return std::pair(std::move(file), std::move(parcel));
-      },
-      [this, from, id, channel](std::pair<Bytes, Parcel> answer, const std::string& error) {
-        reading_.erase({from, id});
-        auto& [message, parcel] = answer;
-        if (parcel.name().size != 0) {
-          context_.send(from, notice_of(parcel), channel);
-          offered_[{from, id}] = {std::move(parcel), context_.host.now()};
-          return;
+      [run = context_.run->id, generation = context_.run->generation, id,
+       most = context_.host.small_bytes(most_in_a_message(id))](Files& files) {
+        std::pair<Bytes, Payload> answer;
+        const std::string path = path_of(run, id);
+        if (std::cmp_greater(files.size(path), most)) {
+          if (const auto checked = check_module_file(files, path, run, id))
+            answer.second = Payload::of_file(path, checked->bytes, checked->digest);
+        } else if (Bytes file = read_module_file(files, run, id); !file.empty()) {
+          answer.first = encode_envelope({run, msg::FileCopy{id, std::move(file)}, generation});
         }
+        return answer;
+      },
+      [this, from, id, channel](std::pair<Bytes, Payload> answer, const std::string& error) {
+        reading_.erase({from, id});
+        auto& [message, large] = answer;
+        if (large.size() > 0) return offer(from, id, channel, std::move(large));
         if (!message.empty()) {
           leaving_[{from, channel}].add(id, message.size());
           return context_.send_encoded(from, std::move(message), channel);
@@ -60,25 +58,22 @@ void FileServer::receive(NodeId from, const msg::FileRequest& request) {
       });
 }
 
-void FileServer::receive(NodeId from, const msg::ParcelRequest& request) {
-  const auto offered = std::ranges::find_if(offered_, [&](const auto& entry) {
-    return entry.first.first == from && entry.second.parcel.name() == request.parcel;
-  });
-  if (offered == offered_.end()) return;
-  const FileId id = offered->first.second;
-  offered->second.asked = context_.now;
-  std::optional<msg::ParcelPiece> piece = offered->second.parcel.answer(request);
-  if (!piece || context_.host.backlog(from, channel_for(id)) > kMaxFileBacklog) return;
-  if (is_last(*piece)) {
-    leaving_[{from, channel_for(id)}].add(id, piece->bytes.size());
-    offered_.erase(offered);
-  }
-  context_.send(from, std::move(*piece), channel_for(id));
+void FileServer::offer(NodeId to, const FileId& id, Channel channel, Payload payload) {
+  Offered& offered = offered_[{to, id}] = {channel, context_.host.now()};
+  offered.upload =
+      std::make_unique<Upload>(std::move(payload), disk_queue(context_.host, DiskLane::kArchive),
+                               [this, to, id, &offered](msg::ParcelPiece piece) {
+                                 if (is_last(piece) && !is_notice(piece))
+                                   leaving_[{to, offered.channel}].add(id, piece.bytes.size());
+                                 context_.send(to, msg::FileCopy{id, {}, std::move(piece)}, offered.channel);
+                               });
+  offered.upload->give_notice();
 }
 
 void FileServer::poll() {
-  std::erase_if(offered_,
-                [&](const auto& entry) { return context_.reached(entry.second.asked + kKeptUnasked); });
+  std::erase_if(offered_, [&](const auto& entry) {
+    return entry.second.upload->over() || context_.reached(entry.second.asked + kKeptUnasked);
+  });
 }
 
 }  // namespace myelin

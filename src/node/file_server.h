@@ -14,15 +14,17 @@ class FileServer {
   FileServer(RunContext& context, std::map<ModuleId, Copy>& copies) : context_(context), copies_(copies) {}
 
   void receive(NodeId from, const msg::FileRequest& request);
-  void receive(NodeId from, const msg::ParcelRequest& request);
   void poll();
 
  private:
-  // A large snapshot, until its last piece has left.
+  // A large file, until its last piece has left.
   struct Offered {
-    Parcel parcel;
+    Channel channel = Channel::kFiles;
     Nanos asked = 0;
+    std::unique_ptr<Upload> upload;
   };
+
+  void offer(NodeId to, const FileId& id, Channel channel, Payload payload);
 
   RunContext& context_;
   std::map<ModuleId, Copy>& copies_;

@@ -65,8 +65,8 @@ bool must_stand_aside(const Setup& setup, const NodeIdentity& identity) {
   return neighbour.has_value();
 }
 
-Joined recover(Files& files, Setup setup, bool founding) {
-  RecoveredLog log = recover_lean_log(files, setup);
+Joined recover(Files& files, const NodeIdentity& identity, Setup setup, bool founding) {
+  RecoveredLog log = recover_lean_log(files, setup, kLargeLogBytes, identity.most_log_bytes);
   const auto run = std::make_shared<const Blueprint>(std::move(setup));
   return {run, std::move(log), founding, founding ? Tenure() : Tenure(files, run)};
 }
@@ -80,7 +80,7 @@ Joined join_current(Files& files, const NodeIdentity& identity) {
   check_can_join(*setup, identity, false);
   if (must_stand_aside(*setup, identity)) return {.declined = {setup->id, setup->generation}};
   mend_lineage(files, *setup);
-  return recover(files, std::move(*setup), false);
+  return recover(files, identity, std::move(*setup), false);
 }
 
 Setup check_opened(Files& files, const NodeIdentity& identity, RunId run, const msg::Open& open) {
@@ -114,7 +114,7 @@ Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const 
     found_log(files, layout::input_log(run), run, setup.plan.members, true);
   write_setup(files, run, open.setup_file);
   write_list_pieces(files, run, open.lists);
-  return recover(files, std::move(setup), founding);
+  return recover(files, identity, std::move(setup), founding);
 }
 
 }  // namespace myelin

@@ -158,6 +158,10 @@ class NodeActor final : public Node {
 }  // namespace
 
 std::unique_ptr<Node> Node::open(Host& host, NodeIdentity identity) {
+  // It has yet to hear what it is to compute.
+  constexpr std::int64_t kSharesOfMemory = 8;
+  const std::int64_t memory = host.memory_limit();
+  identity.most_log_bytes = host.small_bytes(memory > 0 ? memory / kSharesOfMemory : SIZE_MAX);
   return std::make_unique<NodeActor>(host, std::move(identity));
 }
 

@@ -18,6 +18,7 @@ struct NodeIdentity {
   std::uint32_t threads = 0;  // for placement
   // By Peer, for placing the copies of stored runs. If empty, each node is a machine of its own.
   std::vector<NodeSpec> specs;
+  std::size_t most_log_bytes = SIZE_MAX;  // that it loads at a start. Node::open sets it by the host's memory
 };
 
 class Node : public Actor {

@@ -90,7 +90,6 @@ void Participant::from_node(NodeId from, Message& message) {
                    items.stream == kLogStream ? member_.receive(from, items) : to_copy(items.stream, items);
                  },
                  [&](const msg::FileRequest& request) { file_server_.receive(from, request); },
-                 [&](const msg::ParcelRequest& request) { file_server_.receive(from, request); },
                  [&](msg::FileCopy& file) {
                    if (!mender_.receive(from, file)) to_tail(file.id.module, file);
                  },
@@ -231,7 +230,7 @@ void Participant::poll_parts() {
   follow_placement();
   const bool disk_lags =
       std::ranges::any_of(copies_, [](const auto& entry) { return entry.second.disk_lags(); });
-  const bool memory_is_short = (!progress().over() || disk_lags) && lacks_memory_for_tails();
+  const bool memory_is_short = keep_tails_in_budget() && (!progress().over() || disk_lags);
   if (reporter_.informed()) poll_copies(port_.paced_limit(), memory_is_short);
   if (reporter_.informed() && in_progress()) mender_.poll();
   poll_reserves(memory_is_short);
@@ -243,18 +242,31 @@ void Participant::poll_parts() {
   server_.poll();
   file_server_.poll();
   if (report_due) report();
-  if (progress().over()) store_outcome();
+  // One at a time, or those of a holder that is catching up would all queue ahead of its chunks.
+  if (progress().over() && outcome_writes_ == 0) store_outcome();
 }
 
-bool Participant::lacks_memory_for_tails() {
+bool Participant::keep_tails_in_budget() {
   std::size_t bytes = 0;
   std::size_t usual = 0;
   for (const auto& [module, copy] : copies_) {
     bytes += copy.bytes();
     usual += copy.usual_bytes();
   }
-  for (const auto& [module, reserve] : reserves_) bytes += reserve.bytes();
-  return memory_.is_short(bytes, usual);
+  // Readers and standbys want the newest blocks.
+  constexpr std::size_t kLeastBudget = 8 << 20;
+  const std::size_t budget = std::max(memory_.budget(usual), kLeastBudget);
+  std::size_t in_reserves = 0;
+  for (const auto& [module, reserve] : reserves_) {
+    // Nothing counts on a reserve, and no disk has its blocks. It is tried again under the next placement.
+    if (in_reserves + reserve.bytes() > budget) {
+      std::erase(reserved_, module);
+    } else {
+      in_reserves += reserve.bytes();
+    }
+  }
+  log_.keep_within(context_.host.small_bytes(budget - in_reserves));
+  return memory_.is_short(bytes + in_reserves, usual);
 }
 
 void Participant::poll_copies(Tick limit, bool memory_is_short) {

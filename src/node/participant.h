@@ -64,7 +64,8 @@ class Participant {
   void poll_copies(Tick limit, bool memory_is_short);
   void poll_reserves(bool memory_is_short);
   void remove_stray_pages();
-  bool lacks_memory_for_tails();
+  // Says whether memory is short.
+  bool keep_tails_in_budget();
   Tick synced() const;
   std::string trouble() const;
   void report();

@@ -93,12 +93,16 @@ void RecordServer::answer(Peer peer, Reader& reader, const msg::Read& read) {
   if (read.stream == kLogStream) {
     items = member_.recent_items(read.from);
   } else if (const auto copy = copies_.find(read.stream); copy != copies_.end()) {
-    items = copy->second.recent_items(read.from, read.known);
-    // The asker turns to another holder, but must not conclude that these ticks are lost.
-    if (items) {
-      answer.limit = items->empty() ? copy->second.confirmed().tick
-                                    : limit_of_items(context_.run->options, answer.limit,
-                                                     copy->second.served_until(read.from, read.known));
+    if (auto blocks = copy->second.recent_blocks(read.from, read.known)) {
+      // The asker turns to another holder, but must not conclude that these ticks are lost.
+      answer.limit = blocks->empty() ? copy->second.confirmed().tick
+                                     : limit_of_items(context_.run->options, answer.limit,
+                                                      copy->second.served_until(read.from, read.known));
+      if (!blocks->empty() && is_spilled(blocks->front())) {
+        reader.on_disk = true;
+        return answer_from_log(peer, std::move(answer), std::move(*blocks));
+      }
+      items = items_of(*blocks);
     }
   }
   if (!items || (items->empty() && (chunk_is_saved || at_rest()))) {
@@ -108,6 +112,19 @@ void RecordServer::answer(Peer peer, Reader& reader, const msg::Read& read) {
   answer.items = std::move(*items);
   for (const Bytes& item : answer.items) cost_ += item.size();
   context_.send(peer, std::move(answer), Channel::kPast);
+}
+
+void RecordServer::answer_from_log(Peer peer, msg::Items none, std::vector<BlockPtr> blocks) {
+  lifeline_.on_disk(
+      context_.host, DiskLane::kArchive,
+      [blocks = std::move(blocks)](Files& files) { return items_of(blocks, &files); },
+      [this, peer, none = std::move(none)](std::vector<Bytes> items, const std::string& error) {
+        if (const auto asker = readers_.find(peer); asker != readers_.end()) asker->second.on_disk = false;
+        msg::Items answer = none;
+        answer.items = std::move(items);
+        answer.error = error;
+        context_.send(peer, std::move(answer), Channel::kPast);
+      });
 }
 
 // `none` is the answer if the disk has nothing either, which is damage if a chunk is `expected`.

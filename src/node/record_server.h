@@ -34,6 +34,7 @@ class RecordServer {
   msg::Items empty_answer(const msg::Read& read) const;
   bool answerable(const msg::Read& read) const;
   void answer(Peer peer, Reader& reader, const msg::Read& read);
+  void answer_from_log(Peer peer, msg::Items none, std::vector<BlockPtr> blocks);
   void answer_from_disk(Peer peer, const msg::Read& read, msg::Items none, bool expected);
   void doubt(const msg::Items& answer);
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "node/shipping.h"
+#include "store/spill.h"
 
 namespace myelin {
 namespace {
@@ -121,6 +122,7 @@ void Shipper::send(NodeId to, Asker& asker, msg::Shipment shipment, const Tail& 
   }
   asker.sent_until = std::min(shipment.blocks.back()->to(), tail.end());
   asker.sent_blocks_at = context_.now;
+  if (std::ranges::any_of(shipment.blocks, is_spilled)) return send_from_disk(to, asker, std::move(shipment));
   std::size_t bytes = 0;
   for (const BlockPtr& block : shipment.blocks) bytes += block->bytes();
   for (const CheckpointPtr& checkpoint : shipment.checkpoints) bytes += checkpoint->state.size();
@@ -137,6 +139,21 @@ void Shipper::send(NodeId to, Asker& asker, msg::Shipment shipment, const Tail& 
         asker.encoding = false;
         context_.send_encoded(to, std::move(*message), channel);
       }));
+}
+
+void Shipper::send_from_disk(NodeId to, Asker& asker, msg::Shipment shipment) {
+  asker.encoding = true;
+  lifeline_.on_disk(
+      context_.host, DiskLane::kArchive,
+      [run = context_.run, shipment = std::move(shipment)](Files& files) {
+        msg::Shipment whole = shipment;
+        unspill(files, whole.blocks);
+        return encode_envelope({run->id, std::move(whole), run->generation});
+      },
+      [this, to, &asker, channel = asker.channel()](Bytes message, const std::string& error) {
+        asker.encoding = false;
+        if (error.empty()) context_.send_encoded(to, std::move(message), channel);
+      });
 }
 
 }  // namespace myelin

@@ -50,6 +50,7 @@ class Shipper {
   void answer(NodeId to, Asker& asker, const Tail& tail, Tick confirmed);
   void send_piece(NodeId to, Asker& asker, const Tail& tail);
   void send(NodeId to, Asker& asker, msg::Shipment shipment, const Tail& tail);
+  void send_from_disk(NodeId to, Asker& asker, msg::Shipment shipment);
 
   RunContext& context_;
   std::map<NodeId, Asker> askers_;

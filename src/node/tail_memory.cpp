@@ -6,12 +6,16 @@
 
 namespace myelin {
 
-bool TailMemory::is_short(std::size_t bytes, std::size_t usual) {
-  if (context_.host.memory_limit() == 0) return false;
+std::size_t TailMemory::budget(std::size_t usual) {
+  if (context_.host.memory_limit() == 0) return SIZE_MAX;
   if (std::exchange(placement_version_, context_.placement.version) != context_.placement.version)
     measure_room();
-  const bool lacks = static_cast<double>(bytes) >=
-                     std::min(room_ + std::min(static_cast<double>(usual), planned_), ceiling_);
+  return std::max(0.0, std::min(room_ + std::min(static_cast<double>(usual), planned_), ceiling_));
+}
+
+bool TailMemory::is_short(std::size_t bytes, std::size_t usual) {
+  if (context_.host.memory_limit() == 0) return false;
+  const bool lacks = bytes >= budget(usual);
   // The plan has no room for what tails have freed, either.
   constexpr double kNegligibleBytes = 32 << 20;
   most_bytes_ = std::max(most_bytes_, static_cast<double>(bytes));

@@ -10,8 +10,10 @@ class TailMemory {
  public:
   explicit TailMemory(RunContext& context) : context_(context) {}
 
-  // Whether tails of that many bytes leave too little for more than saving needs. The plan has room for those
-  // that are `usual`, unless the modules fire more than it expected.
+  // The bytes that they may have in memory. The plan has room for those that are `usual`, unless the modules
+  // fire more than it expected.
+  std::size_t budget(std::size_t usual);
+  // Whether tails of that many bytes, spilled or not, leave too little for more than saving needs.
   bool is_short(std::size_t bytes, std::size_t usual);
 
  private:

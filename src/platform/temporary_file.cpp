@@ -53,6 +53,27 @@ void TemporaryFile::discard(Files& files) {
   });
 }
 
+void replace_with_copy(Files& files, const std::string& path, const std::string& original) {
+  constexpr std::size_t kPartBytes = 1 << 20;
+  Bytes part = files.read_part(original, 0, kPartBytes);
+  if (part.size() < kPartBytes) return files.replace(path, part);
+  replace_in_steps(files, path, [&](TemporaryFile& copy) {
+    for (; !part.empty(); part = files.read_part(original, copy.size(), kPartBytes)) copy.append(files, part);
+  });
+}
+
+void replace_in_steps(Files& files, const std::string& path,
+                      const std::function<void(TemporaryFile&)>& fill) {
+  TemporaryFile file(path);
+  try {
+    fill(file);
+  } catch (const RunError&) {
+    file.discard(files);
+    throw;
+  }
+  file.put_in_place(files, path);
+}
+
 void discard_later(Host& host, DiskLane lane, std::shared_ptr<TemporaryFile> file) {
   host.disk(lane, [file = std::move(file)](Files& files) { file->discard(files); }, [] {});
 }

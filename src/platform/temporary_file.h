@@ -33,6 +33,10 @@ class TemporaryFile {
   bool gone_ = false;
 };
 
+// Both are like Files::replace, for content that need not fit in memory.
+void replace_in_steps(Files& files, const std::string& path, const std::function<void(TemporaryFile&)>& fill);
+void replace_with_copy(Files& files, const std::string& path, const std::string& original);
+
 // After the jobs that the lane has now.
 void discard_later(Host& host, DiskLane lane, std::shared_ptr<TemporaryFile> file);
 

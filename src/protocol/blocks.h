@@ -33,6 +33,8 @@ struct RecordBlock {
 Bytes encode_record_block(const RecordBlock& block);
 RecordBlock decode_record_block(ByteView item);  // throws DecodeError
 
+struct SpilledBlock;
+
 // All that a holder keeps of those ticks until they are behind a checkpoint.
 struct Block {
   ModuleId module = 0;
@@ -55,6 +57,9 @@ struct Block {
   std::vector<Digest> tick_digests;
   MYELIN_FIELDS(module, from, previous, digest, record, unrecorded, intake, spikes, link_spikes,
                 synaptic_events, lateness_us, clock, finished, holdups, tick_digests)
+  // In place of `record` and `intake`, which had so many bytes. See store/spill.h.
+  std::shared_ptr<const SpilledBlock> spilled;
+  std::size_t spilled_bytes = 0;
 
   Tick to() const { return from + kBlockTicks; }
   // The end of the ticks that it really has.

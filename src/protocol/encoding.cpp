@@ -26,7 +26,7 @@ msg::Fingerprint fingerprint(const std::vector<float>& values) {
 
 std::size_t Block::bytes() const {
   constexpr std::size_t kCountsAndTimes = 1024;
-  std::size_t total = kCountsAndTimes + record.size() + unrecorded.size();
+  std::size_t total = kCountsAndTimes + spilled_bytes + record.size() + unrecorded.size();
   for (const Bytes& feed : intake) total += feed.size();
   return total;
 }

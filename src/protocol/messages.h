@@ -383,13 +383,15 @@ struct SetupRequest {
 struct FileRequest {
   FileId id;
   bool trickles = false;  // nobody waits for it
-  MYELIN_FIELDS(id, trickles)
+  ParcelRequest piece;    // once the file has been offered as a parcel
+  MYELIN_FIELDS(id, trickles, piece)
 };
 
 struct FileCopy {
   FileId id;
-  Bytes file;  // empty if the sender has no good copy
-  MYELIN_FIELDS(id, file)
+  Bytes file;
+  ParcelPiece piece;  // of a large one: see store/transfer.h. With neither, the sender has no good copy
+  MYELIN_FIELDS(id, file, piece)
 };
 
 // --- Commands.

@@ -8,6 +8,7 @@
 
 #include "store/layout.h"
 #include "store/patience.h"
+#include "store/spill.h"
 
 namespace myelin {
 
@@ -25,12 +26,37 @@ bool ChunkStore::note_outcome(const std::string& error) {
 }
 
 void ChunkStore::store(ChunkSource source) {
+  store_with([run = context_.run->id, stream = stream_, start = archived_, source = std::move(source)](
+                 Files& files) { write_chunk(files, run, stream, start, source()); });
+}
+
+void ChunkStore::store(std::vector<BlockPtr> blocks) {
+  if (std::ranges::none_of(blocks, is_spilled)) {
+    return store([blocks = std::move(blocks)] {
+      std::vector<ByteView> items(blocks.size());
+      std::ranges::transform(blocks, items.begin(), &Block::record);
+      return items;
+    });
+  }
+  store_with([run = context_.run->id, stream = stream_, start = archived_,
+              blocks = std::move(blocks)](Files& files) {
+    ChunkWriter writer(run, stream, start);
+    try {
+      for (const BlockPtr& block : blocks) writer.add(files, unspill(files, block)->record);
+    } catch (const DiskError&) {
+      writer.file()->discard(files);
+      throw;
+    }
+  });
+}
+
+void ChunkStore::store_with(std::function<void(Files&)> write) {
   storing_ = true;
   const std::int64_t start = archived_;
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
-      [run = context_.run->id, stream = stream_, start, source = std::move(source)](Files& files) {
-        write_chunk(files, run, stream, start, source());
+      [write = std::move(write)](Files& files) {
+        write(files);
         return true;
       },
       [this, start](bool /*written*/, const std::string& error) {

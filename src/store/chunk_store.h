@@ -27,6 +27,7 @@ class ChunkStore {
   std::int64_t archived() const { return archived_; }
   bool can_store() { return !storing_ && context_.reached(retry_at_); }
   void store(ChunkSource source);
+  void store(std::vector<BlockPtr> blocks);
   // The owner's part now begins elsewhere.
   void restart_at(std::int64_t start);
 
@@ -47,6 +48,7 @@ class ChunkStore {
   std::int64_t wanted() const {
     return checked_ + static_cast<std::int64_t>(copied_) * positions_per_item(stream_);
   }
+  void store_with(std::function<void(Files&)> write);
   void check();
   void ask(const std::vector<NodeId>& likely);
   void copy(std::vector<Bytes> items);

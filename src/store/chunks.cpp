@@ -77,14 +77,14 @@ std::vector<Bytes> read_middle(Files& files, const std::string& path, std::size_
 
 // Calls write(path, the file's parts).
 template <class Write>
-void frame_chunk(RunId run, StreamId stream, std::int64_t start, const std::vector<ByteView>& items,
-                 Write write) {
-  MYELIN_CHECK(start % kChunkPositions == 0 && items.size() == items_per_chunk(stream));
+void frame_chunk(RunId run, StreamId stream, std::int64_t start, std::size_t first,
+                 const std::vector<ByteView>& items, Write write) {
+  MYELIN_CHECK(start % kChunkPositions == 0 && first + items.size() <= items_per_chunk(stream));
   const std::string path = layout::chunk(run, stream, start);
   const Digest salt = salt_of(path);
   // Small items are gathered, to spare writes. Large ones go from where they are, to spare memory.
   constexpr std::size_t kLargeItem = 64 << 10;
-  std::deque<Bytes> gathered{file_header(FileKind::kChunk, salt)};
+  std::deque<Bytes> gathered{first == 0 ? file_header(FileKind::kChunk, salt) : Bytes()};
   std::vector<ByteView> parts;
   for (const ByteView item : items) {
     append_record_header(gathered.back(), item, salt);
@@ -144,7 +144,8 @@ Bytes mend_chunk(ByteView one, ByteView other, RunId run, StreamId stream, std::
 
 void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
                  const std::vector<ByteView>& items) {
-  frame_chunk(run, stream, start, items, std::bind_front(&Files::replace_with_parts, &files));
+  MYELIN_CHECK(items.size() == items_per_chunk(stream));
+  frame_chunk(run, stream, start, 0, items, std::bind_front(&Files::replace_with_parts, &files));
 }
 
 void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
@@ -152,9 +153,9 @@ void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
   write_chunk(files, run, stream, start, std::vector<ByteView>(items.begin(), items.end()));
 }
 
-void write_unsynced_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
-                          const std::vector<Bytes>& items) {
-  frame_chunk(run, stream, start, std::vector<ByteView>(items.begin(), items.end()),
+void append_to_chunk(Files& files, RunId run, StreamId stream, std::int64_t start, std::size_t first,
+                     const std::vector<Bytes>& items) {
+  frame_chunk(run, stream, start, first, std::vector<ByteView>(items.begin(), items.end()),
               [&](const std::string& path, std::span<const ByteView> parts) {
                 for (const ByteView part : parts) files.append(path, part);
               });

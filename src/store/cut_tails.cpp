@@ -24,7 +24,8 @@ BlockPtr stub_of(const Block& block, const Feeds& feeds, Tick end) {
 
 }  // namespace
 
-std::optional<std::map<ModuleId, Tail>> cut_tails(const Setup& setup, const RecoveredLog& log, Tick end) {
+std::optional<std::map<ModuleId, Tail>> cut_tails(Files& files, const Setup& setup, const RecoveredLog& log,
+                                                  Tick end) {
   const auto passes = [&](const auto& module) {
     const auto tail = log.tails.find(module.first);
     const bool in_tail = tail != log.tails.end() && tail->second.reach() > end;
@@ -38,7 +39,9 @@ std::optional<std::map<ModuleId, Tail>> cut_tails(const Setup& setup, const Reco
     Tail& tail = tails.try_emplace(module, whole.start(), whole.checkpoints().front()).first->second;
     for (Tick tick = whole.start(); tick < std::min(end, whole.reach()); tick += kBlockTicks) {
       const BlockPtr& block = whole.block_at(tick);
-      tail.extend(block->reach() > end && !block->tick_digests.empty() ? stub_of(*block, feeds, end) : block);
+      tail.extend(block->reach() > end && !block->tick_digests.empty()
+                      ? stub_of(*unspill(files, block), feeds, end)
+                      : block);
     }
     for (const CheckpointPtr& checkpoint : whole.checkpoints()) tail.add(checkpoint);
   }

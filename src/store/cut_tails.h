@@ -7,6 +7,7 @@ namespace myelin {
 
 // The tails as far as the saved mark `end`, without those that have no state by then. Nothing if no block
 // passes it.
-std::optional<std::map<ModuleId, Tail>> cut_tails(const Setup& setup, const RecoveredLog& log, Tick end);
+std::optional<std::map<ModuleId, Tail>> cut_tails(Files& files, const Setup& setup, const RecoveredLog& log,
+                                                  Tick end);
 
 }  // namespace myelin

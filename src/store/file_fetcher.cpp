@@ -40,6 +40,7 @@ void FileFetcher::trickle(bool trickles) {
 }
 
 void FileFetcher::poll() {
+  if (download_) ask_for_pieces();
   if (!wanted_ || on_disk_ || !context_.reached(due_)) return;
   // After each round of the others it looks at its own disk, where a command may have put the file.
   const std::vector<NodeId> nodes = missing_ ? sources() : std::vector<NodeId>();
@@ -52,45 +53,88 @@ void FileFetcher::poll() {
   context_.wake_at(due_ = context_.now + (trickles_ ? kTrickleTime : patience_));
 }
 
+void FileFetcher::ask_for_pieces() {
+  constexpr Nanos kLongestSilence = 60 * kSecond;
+  const bool of_use = wanted_ == downloaded_ || downloaded_.kind == FileId::Kind::kSnapshot;
+  if (!of_use || download_->silence(context_.now) > kLongestSilence) return download_.reset();
+  for (const msg::ParcelRequest& piece : download_->requests(context_.now))
+    context_.send(uploader_, msg::FileRequest{downloaded_, trickles_, piece}, Channel::kBulk);
+}
+
+void FileFetcher::take_piece(NodeId from, const FileId& id, const msg::ParcelPiece& piece) {
+  const bool stalled = !download_ || download_->silence(context_.now) > kAnswerTime;
+  if (download_ && id == downloaded_ && piece.parcel == download_->name()) {
+    if (stalled) uploader_ = from;
+    return download_->receive(piece, context_.now);
+  }
+  const bool is_wanted = id == wanted_ && missing_;
+  if (!is_notice(piece) || (!is_wanted && id.kind != FileId::Kind::kSnapshot)) return;
+  if (!stalled && (!is_wanted || id == downloaded_)) return;
+  downloaded_ = id;
+  source_ = uploader_ = from;
+  download_ = std::make_unique<Download>(piece.parcel, path_of(context_.run->id, id),
+                                         disk_queue(context_.host, DiskLane::kArchive),
+                                         std::bind_front(&FileFetcher::keep_download, this));
+}
+
+void FileFetcher::keep_download(const std::shared_ptr<TemporaryFile>& file, const std::string& error) {
+  const auto keep = [run = context_.run->id, id = downloaded_, file, error](Files& files) {
+    if (!file) throw DiskError(error);
+    if (check_module_file(files, file->path(), run, id)) file->put_in_place(files, path_of(run, id));
+  };
+  wanted_ == downloaded_ && !on_disk_ ? visit(keep) : keep_for_next_look(keep);
+  download_.reset();
+}
+
 // A snapshot may take long to come, or wait behind old chunks.
 bool FileFetcher::is_arriving() {
+  if (download_ && wanted_ == downloaded_ &&
+      (download_->silence(context_.now) < kAnswerTime ||
+       inflow_.flows(context_.host, uploader_, channel_for(downloaded_, trickles_)))) {
+    asked_ = uploader_;
+    return true;
+  }
   return asks_ > 0 && asked_ != kNoNode && wanted_ && wanted_->kind == FileId::Kind::kSnapshot &&
          inflow_.flows(context_.host, asked_, Channel::kPast);
 }
 
-// Its sender's disk was slow. The next look finds it here.
-void FileFetcher::keep_late_snapshot(msg::FileCopy& answer) {
-  if (answer.id.kind != FileId::Kind::kSnapshot || answer.file.empty()) return;
-  lifeline_.on_disk(
-      context_.host, DiskLane::kArchive,
-      [run = context_.run->id, late = std::move(answer)](Files& files) {
-        write_module_file(files, run, late.id, late.file);
-        return true;
-      },
-      [](bool /*written*/, const std::string& /*error*/) {});
+void FileFetcher::keep_for_next_look(Keep keep) {
+  disk_queue(context_.host, DiskLane::kArchive)(std::move(keep), [](const std::string& /*error*/) {});
 }
 
 void FileFetcher::receive(NodeId from, msg::FileCopy& answer) {
-  if (!missing_ || on_disk_ || answer.id != wanted_) return keep_late_snapshot(answer);
+  if (answer.piece.parcel.size > 0) return take_piece(from, answer.id, answer.piece);
+  const bool lacks_it = answer.file.empty();
+  Keep keep = [run = context_.run->id, id = answer.id, file = std::move(answer.file)](Files& files) {
+    write_module_file(files, run, id, file);
+  };
+  if (!missing_ || on_disk_ || answer.id != wanted_) {
+    // Its sender's disk was slow.
+    if (answer.id.kind == FileId::Kind::kSnapshot && !lacks_it) keep_for_next_look(std::move(keep));
+    return;
+  }
   if (from == asked_) asked_ = kNoNode;
-  if (answer.file.empty()) {
+  if (lacks_it) {
     also_lack_.insert(from);
     due_ = context_.now + kAskGap;
     return;
   }
   source_ = from;
-  visit(std::move(answer.file));
+  visit(std::move(keep));
 }
 
-void FileFetcher::visit(Bytes copied) {
+void FileFetcher::visit(Keep keep) {
   if (!wanted_) return;
   on_disk_ = true;
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
-      [run = context_.run->id, id = *wanted_, copied = std::move(copied), use = use_](Files& files) {
-        if (!copied.empty()) write_module_file(files, run, id, copied);
+      [run = context_.run->id, id = *wanted_, keep = std::move(keep), use = use_](Files& files) {
+        if (keep) keep(files);
         Bytes file;
         try {
+          if (const std::string path = path_of(run, id); !use)
+            return !files.is_unsynced(path) && check_module_file(files, path, run, id) ? Found::kYes
+                                                                                       : Found::kNo;
           file = read_durable_file(files, run, id);
         } catch (const DiskError&) {
           return Found::kUnknown;
@@ -109,6 +153,7 @@ void FileFetcher::visited(const FileId& id, Found own, const std::string& error)
                   error);
   }
   if (found || !error.empty()) error_ = error;
+  if (found && id == downloaded_) download_.reset();
   if (id != wanted_) return;
   const auto lacks_it = [&](NodeId node) {
     return node == context_.self ? own == Found::kNo : also_lack_.contains(node);

@@ -2,10 +2,16 @@
 
 #include <set>
 
-#include "platform/lifeline.h"
 #include "protocol/run_context.h"
+#include "store/transfer.h"
 
 namespace myelin {
+
+// Of the answers. Saving may be waiting for a list or a page, but never for a snapshot.
+inline Channel channel_for(const FileId& id, bool trickles) {
+  if (trickles) return Channel::kTrickle;
+  return id.kind == FileId::Kind::kSnapshot ? Channel::kPast : Channel::kFiles;
+}
 
 // Sees to it that one of a module's files is on this node's disk: reads it, and copies it from another node
 // if it is missing or damaged.
@@ -40,10 +46,14 @@ class FileFetcher {
 
  private:
   enum class Found : std::uint8_t { kUnknown, kNo, kYes };
+  using Keep = std::function<void(Files&)>;  // puts what has come in its place
 
   bool is_arriving();
-  void keep_late_snapshot(msg::FileCopy& answer);
-  void visit(Bytes copied);
+  void take_piece(NodeId from, const FileId& id, const msg::ParcelPiece& piece);
+  void ask_for_pieces();
+  void keep_download(const std::shared_ptr<TemporaryFile>& file, const std::string& error);
+  void keep_for_next_look(Keep keep);
+  void visit(Keep keep);
   void visited(const FileId& id, Found own, const std::string& error);
   std::vector<NodeId> sources() const;
 
@@ -63,6 +73,10 @@ class FileFetcher {
   Nanos due_ = 0;
   NodeId asked_ = kNoNode;  // last, and it has not answered
   Inflow inflow_;
+  // A large file. If it is a snapshot, it goes on after it has been given up, for the next look to find.
+  std::unique_ptr<Download> download_;
+  FileId downloaded_;
+  NodeId uploader_ = kNoNode;
   Lifeline lifeline_;
 };
 

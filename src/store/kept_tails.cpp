@@ -48,10 +48,15 @@ std::vector<LogRecord> records_of(const std::map<ModuleId, Tail>& tails) {
 
 }  // namespace
 
-Bytes kept_tails_file(RunId run, const std::map<ModuleId, Tail>& tails) {
-  Bytes file = file_header(FileKind::kModuleLog, run);
-  for (const LogRecord& record : records_of(tails)) append_record(file, encode(record), run);
-  return file;
+void write_tails(Files& files, const std::string& path, RunId run, const std::map<ModuleId, Tail>& tails) {
+  replace_in_steps(files, path, [&](TemporaryFile& file) {
+    file.append(files, file_header(FileKind::kModuleLog, run));
+    for (const LogRecord& record : records_of(tails)) {
+      Bytes framed;
+      append_record(framed, encode_logged(files, record), run);
+      file.append(files, framed);
+    }
+  });
 }
 
 Payload kept_tails_payload(Files& files, RunId run, const RecoveredLog& outline) {

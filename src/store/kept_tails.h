@@ -7,8 +7,9 @@
 
 namespace myelin {
 
-Bytes kept_tails_file(RunId run, const std::map<ModuleId, Tail>& tails);
-// The same of a log that was recovered in outline, whose records stay in their files. Throws DiskError.
+// Replaces that file. Throws DiskError, as does the next.
+void write_tails(Files& files, const std::string& path, RunId run, const std::map<ModuleId, Tail>& tails);
+// The same bytes for a log that was recovered in outline. Its records stay in their files.
 Payload kept_tails_payload(Files& files, RunId run, const RecoveredLog& outline);
 // Unless the file is damaged, or is not the payload with that digest, if one is given. Throws DiskError.
 void keep_tails(Files& files, RunId run, TemporaryFile& file, std::optional<Digest> digest);

@@ -47,8 +47,12 @@ std::int64_t log_bytes(Files& files, RunId run) {
 
 }  // namespace
 
-RecoveredLog recover_lean_log(Files& files, const Setup& setup, std::int64_t large_bytes) {
-  if (log_bytes(files, setup.id) <= large_bytes) return recover_log(files, setup);
+RecoveredLog recover_lean_log(Files& files, const Setup& setup, std::int64_t large_bytes,
+                              std::size_t most_bytes) {
+  const std::int64_t bytes = log_bytes(files, setup.id);
+  const Load needed = std::cmp_greater(bytes, most_bytes) ? Load::kSpilled : Load::kAll;
+  if (bytes <= large_bytes)
+    return recover_log(files, setup, std::nullopt, {}, [&](const RecordKey& /*key*/) { return needed; });
   const RecoveredLog outline = recover_log(files, setup, kMaxTick);
   std::map<ModuleId, Tick> starts;
   std::map<ModuleId, Tick> bases;
@@ -59,7 +63,7 @@ RecoveredLog recover_lean_log(Files& files, const Setup& setup, std::int64_t lar
     bases[module] = std::max(starts[module], needed_base(files, setup, module, tail));
   }
   return recover_log(files, setup, std::nullopt, {}, [&](const RecordKey& key) {
-    return key.tick < (key.is_block() ? starts : bases)[key.module] ? Load::kNothing : Load::kAll;
+    return key.tick < (key.is_block() ? starts : bases)[key.module] ? Load::kNothing : needed;
   });
 }
 
@@ -82,7 +86,7 @@ std::map<ModuleId, Snapshot> snapshots_in_log(Files& files, const Setup& setup, 
   if (large && !bases.empty()) {
     tails = read_tails([&](const RecordKey& key) {
       const Tick base = bases.contains(key.module) ? bases.at(key.module) : kMaxTick;
-      return key.tick == base || (key.is_block() && key.tick > base) ? Load::kAll : Load::kLink;
+      return key.tick == base || (key.is_block() && key.tick > base) ? Load::kSpilled : Load::kLink;
     });
   }
   std::map<ModuleId, Snapshot> found;

@@ -161,19 +161,30 @@ bool read_segment(Files& files, const std::string& path, RunId run,
   }
 }
 
-void append_to_segment(Files& files, RunId run, SegmentNumber segment, bool is_new,
-                       const std::vector<LogRecord>& records) {
+Bytes encode_logged(Files& files, const LogRecord& record) {
+  const auto* block = std::get_if<BlockPtr>(&record);
+  return encode(block != nullptr && *block ? LogRecord(unspill(files, *block)) : record);
+}
+
+std::vector<FileExtent> append_to_segment(Files& files, RunId run, SegmentNumber segment, bool is_new,
+                                          const std::vector<LogRecord>& records) {
   constexpr std::size_t kWriteBytes = 1 << 20;
   const std::string path = segment_path(run, segment);
   Bytes bytes = is_new ? file_header(FileKind::kModuleLog, run) : Bytes{};
+  std::vector<FileExtent> places;
+  FileExtent place{std::make_shared<std::string>(path), files.size(path) + bytes.size()};
   for (const LogRecord& record : records) {
-    append_record(bytes, encode(record), run);
+    const Bytes encoded = encode_logged(files, record);
+    append_record(bytes, encoded, run);
+    place.offset += std::exchange(place.size, kRecordHeaderBytes + encoded.size());
+    places.push_back(place);
     if (bytes.size() < kWriteBytes) continue;
     files.append(path, bytes);
     bytes.clear();
   }
   if (!bytes.empty()) files.append(path, bytes);
   files.sync(path);
+  return places;
 }
 
 BlockPtr read_block(Files& files, RunId run, const FileExtent& place) {
@@ -217,7 +228,11 @@ RecoveredLog recover_log(Files& files, const Setup& setup, std::optional<Tick> o
       log.salvage.try_emplace(key.module);
       return;
     }
-    if (load == Load::kLink) {
+    if (load == Load::kSpilled && block != nullptr && !(*block)->is_stub()) {
+      if (log.spill_files.empty() || log.spill_files.back()->path != *place.path)
+        log.spill_files.push_back(std::make_shared<SpillFile>(setup.id, *place.path));
+      record = spill(**block, {log.spill_files.back(), place.offset, place.size});
+    } else if (load == Load::kLink) {
       record = strip(record, kMaxTick);
     } else if (only_record_from) {
       LogRecord link = strip(record, *only_record_from);

@@ -8,6 +8,7 @@
 
 #include "platform/record_file.h"
 #include "store/salvage.h"
+#include "store/spill.h"
 #include "store/tail.h"
 
 namespace myelin {
@@ -40,9 +41,11 @@ struct SegmentRecord {
 bool read_segment(Files& files, const std::string& path, RunId run,
                   const std::function<void(const SegmentRecord&)>& visit);
 
-// Returns once the records are synced.
-void append_to_segment(Files& files, RunId run, SegmentNumber segment, bool is_new,
-                       const std::vector<LogRecord>& records);
+// A spilled block is read for this.
+Bytes encode_logged(Files& files, const LogRecord& record);
+// Returns once the records are synced, and says where they are.
+std::vector<FileExtent> append_to_segment(Files& files, RunId run, SegmentNumber segment, bool is_new,
+                                          const std::vector<LogRecord>& records);
 
 // Null if it is no longer there, or is damaged. Throws DiskError if it cannot be read.
 BlockPtr read_block(Files& files, RunId run, const FileExtent& place);
@@ -67,12 +70,14 @@ struct RecoveredLog {
   std::map<ModuleId, Salvage> salvage;      // with problems, or records that are in no tail
   std::map<BlockPtr, ItemSummary> items;    // with `only_record_from`
   std::map<LogRecord, FileExtent> origins;  // likewise: where the whole records are
+  std::vector<std::shared_ptr<const SpillFile>> spill_files;
 };
 
 // How much of a record is kept in memory.
 enum class Load : std::uint8_t {
   kNothing,  // it is left on the disk, as empty salvage
   kLink,     // what holds the chain together: nothing to read or to compute from
+  kSpilled,  // see spill.h. Stubs and checkpoints are loaded all the same
   kAll
 };
 using ChooseLoad = std::function<Load(const RecordKey&)>;

@@ -24,6 +24,7 @@ ModuleLog::ModuleLog(RunContext& context, RecoveredLog recovered)
     : context_(context),
       next_segment_(recovered.next_segment),
       salvage_(std::move(recovered.salvage)),
+      spill_files_(std::move(recovered.spill_files)),
       give_up_at_(context.host.now() + kTimeForErrorsToPass) {
   for (auto& [module, recovered_tail] : recovered.tails) put(module, std::move(recovered_tail));
   for (auto& [module, earlier] : recovered.to_mend) put(module, std::move(earlier));
@@ -54,10 +55,11 @@ void ModuleLog::splice(ModuleId module) {
     own.extend(next->second);
 }
 
-std::vector<Bytes> ModuleLog::salvaged_items(ModuleId module, Tick from, const SavedDigest& vouched) const {
+std::vector<BlockPtr> ModuleLog::salvaged_blocks(ModuleId module, Tick from,
+                                                 const SavedDigest& vouched) const {
   const auto salvage = salvage_.find(module);
   if (salvage == salvage_.end()) return {};
-  return items_of(trusted_blocks(salvage->second, from, vouched.tick, {&vouched, 1}));
+  return trusted_blocks(salvage->second, from, vouched.tick, {&vouched, 1});
 }
 
 bool ModuleLog::is_level(const Tail& tail) const {
@@ -98,7 +100,80 @@ void ModuleLog::release_salvage() {
   if (std::erase_if(salvage_, superfluous) > 0) written_starts_ = -1;
 }
 
+bool ModuleLog::worth_recovering() const { return lost_spilled_ || (readable_again_ && !is_level()); }
+
+void ModuleLog::keep_within(std::size_t bytes) {
+  constexpr std::size_t kMostAtOnce = 4 << 20;
+  constexpr std::size_t kMostUnwritten = 8 << 20;
+  std::size_t resident = 0;
+  for (const auto& [module, logged] : logged_) resident += logged.tail.resident_bytes();
+  backed_up_ = false;
+  if (resident <= bytes) return;
+  const std::size_t goal = std::max(bytes, resident - std::min(resident, kMostAtOnce));
+  std::size_t unwritten = 0;
+  for (auto& [module, logged] : logged_) {
+    Tail& own = logged.tail;
+    resident -= own.resident_bytes();
+    auto next = logged.spillable.lower_bound(own.start());
+    while (next != logged.spillable.end() && resident + own.resident_bytes() > goal) {
+      // One that a job is using would stay in memory, and no longer be counted.
+      if (own.block_at(next->first).use_count() > 1) {
+        ++next;
+        continue;
+      }
+      own.exchange(spill(*own.block_at(next->first), std::move(next->second)));
+      next = logged.spillable.erase(next);
+    }
+    resident += own.resident_bytes();
+    for (Tick tick = std::max(logged.durable, own.start()); tick < own.end(); tick += kBlockTicks)
+      unwritten += is_spilled(own.block_at(tick)) ? 0 : own.block_at(tick)->bytes();
+  }
+  if (resident <= goal && goal > bytes) context_.wake_at(context_.now + 1);
+  backed_up_ = resident > bytes && unwritten > kMostUnwritten;
+}
+
+void ModuleLog::note_places(const std::vector<LogRecord>& records, const std::vector<FileExtent>& places) {
+  const std::size_t least = context_.host.small_bytes(kLeastSpilledBytes);
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    const auto* written = std::get_if<BlockPtr>(&records[index]);
+    if (written == nullptr || (*written)->is_stub() || !logged_.contains((*written)->module)) continue;
+    const BlockPtr& block = *written;
+    Logged& logged = logged_.at(block->module);
+    Tail& own = logged.tail;
+    if (block->from < own.start() || block->from >= own.end() || own.block_at(block->from) != block) continue;
+    if (!is_spilled(block) && block->bytes() < least) continue;
+    const auto& [path, offset, size] = places[index];
+    if (spill_files_.empty() || spill_files_.back()->path != *path)
+      spill_files_.push_back(std::make_shared<SpillFile>(context_.run->id, *path));
+    SpilledBlock place{spill_files_.back(), offset, size};
+    if (is_spilled(block)) {
+      own.exchange(spill(*block, std::move(place)));
+    } else {
+      logged.spillable[block->from] = std::move(place);
+    }
+  }
+}
+
+bool ModuleLog::holds_spilled(SegmentNumber segment) const {
+  return !spill_files_.empty() &&
+         std::ranges::count(spill_files_, segment_path(context_.run->id, segment), &SpillFile::path) > 0;
+}
+
+void ModuleLog::release_spill_files() {
+  if (spill_files_.empty()) return;
+  for (auto& [module, logged] : logged_)
+    logged.spillable.erase(logged.spillable.begin(), logged.spillable.lower_bound(logged.tail.start()));
+  for (const auto& file : spill_files_) {
+    if (!file->failed || std::exchange(lost_spilled_, true)) continue;
+    spdlog::error("{} has lost blocks that were not in memory, so the module log is read again", file->path);
+    context_.wake_at(context_.now + 1);
+  }
+  if (std::erase_if(spill_files_, [](const auto& file) { return file.use_count() == 1; }) > 0)
+    written_starts_ = -1;
+}
+
 void ModuleLog::poll() {
+  release_spill_files();
   release_salvage();
   try_unread();
   if (writing_ || !context_.reached(retry_at_)) return;
@@ -159,7 +234,7 @@ std::vector<SegmentNumber> ModuleLog::obsolete() const {
       return logged != logged_.end() && newest.second >= logged->second.tail.start();
     });
     if (number < first_own_segment_ && !salvage_.empty()) continue;
-    if (!needed && number + 1 != next_segment_) numbers.push_back(number);
+    if (!needed && number + 1 != next_segment_ && !holds_spilled(number)) numbers.push_back(number);
   }
   return numbers;
 }
@@ -173,7 +248,7 @@ void ModuleLog::write() {
   const bool is_new = needs_new_segment_ || logged_.empty() || segments_.at(next_segment_ - 1).from != from;
   if (is_new) segments_[next_segment_++] = {.from = from};
   const SegmentNumber number = next_segment_ - 1;
-  std::vector<LogRecord> records = take_unwritten(segments_.at(number));
+  const auto records = std::make_shared<const std::vector<LogRecord>>(take_unwritten(segments_.at(number)));
   const std::vector<SegmentNumber> removed = obsolete();
   std::vector<Mark> marks;
   marks.reserve(logged_.size());
@@ -187,22 +262,24 @@ void ModuleLog::write() {
   writing_ = true;
   lifeline_.on_disk(
       context_.host, DiskLane::kModuleLog,
-      [run = context_.run->id, number, is_new, follows_own, records = std::move(records),
-       removed](Files& files) {
+      [run = context_.run->id, number, is_new, follows_own, records, removed](Files& files) {
         // Its sync would have shown that, had there been another.
         if (follows_own && !files.exists(segment_path(run, number - 1)))
           throw DiskError(segment_path(run, number - 1) + " has been removed");
+        std::optional<std::vector<FileExtent>> places;
         try {
-          append_to_segment(files, run, number, is_new, records);
+          places = append_to_segment(files, run, number, is_new, *records);
         } catch (const DiskError&) {
           // Nothing in it ever counted, and retries must not fill the disk.
           if (is_new) files.remove(segment_path(run, number));
           throw;
         }
         for (const SegmentNumber old : removed) files.remove(segment_path(run, old));
-        return true;
+        return places;
       },
-      [this, marks = std::move(marks), removed](bool synced, const std::string& error) {
+      [this, marks = std::move(marks), records, removed](const std::optional<std::vector<FileExtent>>& places,
+                                                         const std::string& error) {
+        const bool synced = places.has_value();
         writing_ = false;
         if (error_.empty() && !synced) spdlog::error("the module log failed: {}", error);
         error_ = error;
@@ -212,6 +289,7 @@ void ModuleLog::write() {
           return rewrite();
         }
         for (const SegmentNumber old : removed) segments_.erase(old);
+        note_places(*records, *places);
         for (const Mark& mark : marks) {
           const auto logged = logged_.find(mark.module);
           if (logged != logged_.end() && logged->second.identity == mark.identity) {
@@ -243,6 +321,7 @@ void ModuleLog::rewrite() {
   for (auto& [module, logged] : logged_) {
     logged.written = logged.tail.start();
     logged.written_stub = logged.written_checkpoint = -1;
+    logged.spillable.clear();
   }
   for (auto& [number, segment] : segments_) segment = {};
   needs_new_segment_ = true;

@@ -20,7 +20,7 @@ class ModuleLog {
   // Extends the tail by the blocks that were found beyond damage, if it has come to reach them.
   void splice(ModuleId module);
   // Of those, for a tail that has not.
-  std::vector<Bytes> salvaged_items(ModuleId module, Tick from, const SavedDigest& vouched) const;
+  std::vector<BlockPtr> salvaged_blocks(ModuleId module, Tick from, const SavedDigest& vouched) const;
 
   // The tail is synced up to this tick.
   Tick durable(ModuleId module) const { return logged_.at(module).durable; }
@@ -30,6 +30,11 @@ class ModuleLog {
   // Not empty from a failed write until the whole of every tail is in a new segment.
   const std::string& error() const { return error_; }
 
+  // Spills the oldest blocks that are synced, a few in each call, until the tails have no more in memory.
+  void keep_within(std::size_t bytes);
+  // They have more, and so much has yet to be written that none should grow.
+  bool is_backed_up() const { return backed_up_; }
+
   // Writes every tail to a new segment, after which the old ones go.
   void rewrite();
   // The same for a log that was found faulty. Files that it did not write are set aside, if they are the
@@ -38,8 +43,9 @@ class ModuleLog {
 
   // A file could not be read at the start, and it is too soon to do without it.
   bool awaits_unread() const { return !unread_.empty() && context_.now < give_up_at_; }
-  // It can be read now, and has what a tail may lack: the node should recover its log again.
-  bool worth_recovering() const { return readable_again_ && !is_level(); }
+  // It can be read now, and has what a tail may lack, or else a spilled block is lost. The node should then
+  // recover its log again.
+  bool worth_recovering() const;
 
   void poll();
 
@@ -52,6 +58,7 @@ class ModuleLog {
     Tick written_checkpoint = -1;
     Tick durable = tail.start();
     Tick durable_checkpoint = -1;
+    std::map<Tick, SpilledBlock> spillable;  // where its synced blocks are, if they are large and resident
     bool behind() const {
       return std::max(written, written_stub) < tail.reach() ||
              (!tail.blank() && written_checkpoint < tail.checkpoints().back()->tick);
@@ -71,9 +78,12 @@ class ModuleLog {
   bool is_level(const Tail& tail) const;
   bool is_level() const;
   void release_salvage();
+  void release_spill_files();
   void try_unread();
   Tick starts() const;
   void write();
+  void note_places(const std::vector<LogRecord>& records, const std::vector<FileExtent>& places);
+  bool holds_spilled(SegmentNumber segment) const;
   std::vector<LogRecord> take_unwritten(Segment& segment);
   std::vector<SegmentNumber> obsolete() const;
 
@@ -85,6 +95,9 @@ class ModuleLog {
   // It may be the last copy of saved ticks. While there is any, the segments that it came from stay.
   std::map<ModuleId, Salvage> salvage_;
   const SegmentNumber first_own_segment_ = next_segment_;
+  std::vector<std::shared_ptr<const SpillFile>> spill_files_;
+  bool lost_spilled_ = false;
+  bool backed_up_ = false;
   std::vector<std::string> unread_;
   bool readable_again_ = false;
   Nanos try_unread_at_ = 0;

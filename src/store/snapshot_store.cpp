@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "store/patience.h"
+#include "store/spill.h"
 
 namespace myelin {
 
@@ -26,6 +27,11 @@ Tick SnapshotStore::write_from(const Tail& tail, Tick confirmed) {
   return kMaxTick;
 }
 
+bool SnapshotStore::lags(Tick confirmed) const {
+  const std::vector<Tick>& ticks = context_.run->options.snapshots;
+  return next_ + 1 < ticks.size() && ticks[next_ + 1] <= confirmed;
+}
+
 void SnapshotStore::write(Snapshot snapshot) {
   writing_ = true;
   const bool paged = !snapshot.checkpoint->pages.empty();
@@ -33,7 +39,9 @@ void SnapshotStore::write(Snapshot snapshot) {
       context_.host, DiskLane::kArchive,
       [run = context_.run->id, number = next_, snapshot = std::move(snapshot)](Files& files) {
         try {
-          write_snapshot(files, run, number, snapshot);
+          Snapshot whole = snapshot;
+          unspill(files, whole.blocks);
+          write_snapshot(files, run, number, whole);
         } catch (const DiskError& error) {
           return std::string(error.what());
         }

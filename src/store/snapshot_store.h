@@ -13,6 +13,8 @@ class SnapshotStore {
 
   // Gives the tick that the tail's base must not pass: a snapshot stays in the log until it is in its file.
   Tick write_from(const Tail& tail, Tick confirmed);
+  // One that has been saved waits for the disk, behind another.
+  bool lags(Tick confirmed) const;
   bool idle() const { return !writing_ && error_.empty(); }
   const std::string& error() const { return error_; }
 

@@ -4,14 +4,23 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "store/spill.h"
 
 namespace myelin {
+namespace {
 
-std::vector<Bytes> items_of(const std::vector<BlockPtr>& blocks) {
+std::size_t bytes_saved_by(const Block& block) {
+  return block.spilled ? block.spilled_bytes - block.spilled->spikes.size() : 0;
+}
+
+}  // namespace
+
+std::vector<Bytes> items_of(const std::vector<BlockPtr>& blocks, Files* files) {
   std::vector<Bytes> items;
   std::size_t bytes = 0;
   for (const BlockPtr& block : blocks) {
-    bytes += items.emplace_back(block->record).size();
+    if (files == nullptr && is_spilled(block)) break;
+    bytes += items.emplace_back((files != nullptr ? unspill(*files, block) : block)->record).size();
     if (bytes >= kAnswerBytesFromMemory) break;
   }
   return items;
@@ -72,7 +81,15 @@ void Tail::extend(BlockPtr block) {
   }
   stub_.reset();
   bytes_ += block->bytes();
+  spilled_bytes_ += bytes_saved_by(*block);
   blocks_.push_back(std::move(block));
+}
+
+void Tail::exchange(BlockPtr block) {
+  BlockPtr& held = blocks_.at((block->from - start_) / kBlockTicks);
+  MYELIN_CHECK(held->digest == block->digest && held->bytes() == block->bytes());
+  spilled_bytes_ += bytes_saved_by(*block) - bytes_saved_by(*held);
+  held = std::move(block);
 }
 
 void Tail::add(CheckpointPtr checkpoint) {
@@ -95,6 +112,7 @@ void Tail::prune(Tick settled, Tick archived) {
   const Tick keep = round_down(std::min({checkpoints_.front()->tick, archived, end()}), kChunkTicks);
   for (; start_ < keep; start_ += kBlockTicks) {
     bytes_ -= blocks_.front()->bytes();
+    spilled_bytes_ -= bytes_saved_by(*blocks_.front());
     blocks_.pop_front();
   }
 }

@@ -6,8 +6,9 @@
 
 namespace myelin {
 
-// The record's items in the first of those blocks, as many as fit in an answer.
-std::vector<Bytes> items_of(const std::vector<BlockPtr>& blocks);
+// The record's items in the first of those blocks, as many as fit in an answer. Without a disk
+// to read them from, it stops at a spilled one.
+std::vector<Bytes> items_of(const std::vector<BlockPtr>& blocks, Files* files = nullptr);
 
 // To go on from `tick` a module must send the spikes that are under way there, so it recomputes from here or
 // from before.
@@ -35,6 +36,7 @@ class Tail {
   // Its checkpoints count only with files of their own. See page_store.h.
   bool has_pages() const { return !checkpoints_.back()->pages.empty(); }
   std::size_t bytes() const;
+  std::size_t resident_bytes() const { return bytes() - spilled_bytes_; }
 
   const BlockPtr& block_at(Tick tick) const;
   const std::vector<CheckpointPtr>& checkpoints() const { return checkpoints_; }
@@ -53,6 +55,8 @@ class Tail {
   bool continues_with(const Block& block) const;
   // Of two stubs it keeps the longer.
   void extend(BlockPtr block);
+  // Takes the place of the same whole block.
+  void exchange(BlockPtr block);
   // Ignored unless it is the newest, and within the blocks.
   void add(CheckpointPtr checkpoint);
   // Makes the newest checkpoint at or before `settled` the base, and drops archived chunks before it.
@@ -65,8 +69,9 @@ class Tail {
   std::deque<BlockPtr> blocks_;
   BlockPtr stub_;
   std::vector<CheckpointPtr> checkpoints_;
-  std::size_t bytes_ = 0;   // of the blocks
-  bool stateless_ = false;  // its only checkpoint is disowned, and just anchors the chain
+  std::size_t bytes_ = 0;          // of the blocks
+  std::size_t spilled_bytes_ = 0;  // of those
+  bool stateless_ = false;         // its only checkpoint is disowned, and just anchors the chain
 };
 
 }  // namespace myelin

@@ -12,7 +12,7 @@ from lab import ON_CLUSTER, Lab
 from models import cells, probe
 from robots import start_run
 from small_models import placed
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 
 def own_group():
@@ -78,7 +78,6 @@ def test_a_holder_outlives_an_outage_of_the_input_log_and_starts_on_what_it_wrot
         assert lab.nodes[0].process.poll() is None
 
 
-@pytest.mark.xfail(raises=BrokenPromise, strict=True, reason="a tail is loaded whole")
 def test_a_holder_starts_on_a_tail_that_is_larger_than_its_memory(cli, limited):
     small = limited(150)
     lab = Lab(cli).start()

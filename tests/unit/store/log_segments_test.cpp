@@ -76,8 +76,10 @@ TEST_F(LeanRecovery, ALargeLogGivesTheSameSnapshotAsASmallOne) {
   for (const Tick tick : {Tick{0}, 2 * kChunkTicks, 5 * kChunkTicks}) {
     const auto snapshot = [&](std::int64_t large_bytes) {
       std::string error;
-      return encode(
-          snapshots_in_log(files(), setup, tick, std::vector<ModuleId>{0}, error, {}, large_bytes).at(0));
+      Snapshot found =
+          snapshots_in_log(files(), setup, tick, std::vector<ModuleId>{0}, error, {}, large_bytes).at(0);
+      unspill(files(), found.blocks);
+      return encode(found);
     };
     EXPECT_TRUE(snapshot(0) == snapshot(INT64_MAX)) << tick;
   }

@@ -88,7 +88,7 @@ TEST_F(ModuleLogTest, BlocksAfterASegmentThatLostItsEndOutliveRestartsUntilTheTa
     hear_of_saved(128);
     wait();
     ASSERT_TRUE(after_power_loss().problems.empty());
-    ASSERT_EQ(log->salvaged_items(0, 64, {128, testing::block_at(96)->digest}).size(), 2);
+    ASSERT_EQ(log->salvaged_blocks(0, 64, {128, testing::block_at(96)->digest}).size(), 2);
   }
   grow_to(64);
   log->splice(0);
@@ -189,8 +189,8 @@ TEST_F(ModuleLogTest, BlocksBeyondDamageOutliveRestartsUntilTheTailReachesThem) 
     log->splice(0);
     ASSERT_EQ(log->tail(0).end(), 64);
   }
-  EXPECT_EQ(log->salvaged_items(0, 96, {320, testing::block_at(288)->digest}).size(), 7);
-  EXPECT_TRUE(log->salvaged_items(0, 96, {320, 1}).empty());
+  EXPECT_EQ(log->salvaged_blocks(0, 96, {320, testing::block_at(288)->digest}).size(), 7);
+  EXPECT_TRUE(log->salvaged_blocks(0, 96, {320, 1}).empty());
 
   grow_to(96);
   log->splice(0);

@@ -1,0 +1,41 @@
+#include "store/spill.h"
+
+#include "store/log_segments.h"
+
+namespace myelin {
+
+BlockPtr spill(const Block& block, SpilledBlock place) {
+  auto rest = std::make_shared<Block>(block);
+  place.spikes = block.spilled ? block.spilled->spikes : decode_record_block(block.record).spikes;
+  rest->spilled = std::make_shared<SpilledBlock>(std::move(place));
+  rest->record = Bytes();
+  rest->intake.clear();
+  rest->spilled_bytes += block.bytes() - rest->bytes();
+  return rest;
+}
+
+BlockPtr unspill(Files& files, const BlockPtr& block) {
+  if (!is_spilled(block)) return block;
+  const auto& [file, offset, size, spikes] = *block->spilled;
+  try {
+    BlockPtr whole = read_block(files, file->run, {{file, &file->path}, offset, size});
+    if (whole && key_of(whole) == key_of(block) && whole->digest == block->digest) return whole;
+    throw DiskError(file->path + " is damaged, or has been removed");
+  } catch (const DiskError&) {
+    file->failed = true;
+    throw;
+  }
+}
+
+void unspill(Files& files, std::vector<BlockPtr>& blocks) {
+  for (BlockPtr& block : blocks) block = unspill(files, block);
+}
+
+BlockPtr with_spikes(const BlockPtr& block) {
+  if (!is_spilled(block)) return block;
+  auto recalled = std::make_shared<Block>(*block);
+  recalled->record = encode_record_block({block->digest, block->spilled->spikes});
+  return recalled;
+}
+
+}  // namespace myelin
