@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "placement/delays.h"
 
@@ -22,10 +23,12 @@ NodeId best_successor(const RunContext& context, const FailureDetector& detector
                       const std::vector<NodeId>& candidates) {
   std::vector<std::pair<bool, double>> burden;
   for (const double delay_ms : sample_delays(context.run->nodes)) burden.emplace_back(false, delay_ms);
+  std::vector<double> once_it_computes(burden.size(), computing_member_ms(context.run->nodes));
   for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
     for (const Holder& holder : context.placement.holders[module]) {
       burden[holder.node].first |= context.placement.find(module, out) != nullptr;
       burden[holder.node].second += kMsForEachHeldModule;
+      if (holder.computes) burden[holder.node].second += std::exchange(once_it_computes[holder.node], 0);
     }
   }
   const std::vector<NodeId> staying = members_but(context, out);

@@ -77,4 +77,10 @@ std::vector<double> sample_delays(const std::vector<NodeSpec>& nodes) {
   return delays;
 }
 
+// Nodes are surveyed while they are idle. Under load, round trips were two fifths longer and their tails more
+// so. See journal/the-sensors-path.md.
+double computing_member_ms(const std::vector<NodeSpec>& nodes) {
+  return usual_conditions(nodes).value_or(Conditions{}).round_trip_ms;
+}
+
 }  // namespace myelin

@@ -24,5 +24,7 @@ double first_side_gain_ms(const std::vector<NodeSpec>& nodes);
 
 // By node, in ms: what it would add to a sample's way as a member of the input log.
 std::vector<double> sample_delays(const std::vector<NodeSpec>& nodes);
+// What a node adds to that once it computes.
+double computing_member_ms(const std::vector<NodeSpec>& nodes);
 
 }  // namespace myelin

@@ -404,9 +404,11 @@ class Planner {
 // two members that the input log then depends on. Beyond that, a sample has only a few ms to reach them.
 std::vector<NodeId> choose_members(const std::vector<NodeSpec>& nodes, const Arrangement& arrangement) {
   const std::vector<double> on_the_way_ms = sample_delays(nodes);
+  const double computing_ms = computing_member_ms(nodes);
   const auto delay_ms = [&](NodeId node) {
     // A member's thread is not pinned, and may have to wait for a slice to end.
-    return on_the_way_ms[node] + (kWakeMs + kMemberWaitMs * arrangement.load(node)) / nodes[node].speed;
+    return on_the_way_ms[node] + (arrangement.load(node) > 0 ? computing_ms : 0) +
+           (kWakeMs + kMemberWaitMs * arrangement.load(node)) / nodes[node].speed;
   };
   std::set<NodeId> twins;
   std::vector<NodeId> candidates = answering(nodes);

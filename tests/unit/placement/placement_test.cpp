@@ -545,6 +545,15 @@ TEST(Members, AreNearTheSensorsAndEachOther) {
   EXPECT_THAT(plan_as_surveyed(model, nodes).members, testing::UnorderedElementsAre(3, 6, 8));
 }
 
+TEST(Members, AreOnIdleNodesEvenIfThoseAreALittleFurtherAway) {
+  std::vector<NodeSpec> nodes = equal_nodes(5);
+  for (NodeSpec& node : nodes) node.conditions = {.round_trip_ms = 3, .tail_ms = 4, .from_command_ms = 5};
+  for (const NodeId near : {0, 1}) nodes[near].conditions.from_command_ms = 2;
+  Model model = equal_modules(1);
+  model.modules[0].nodes = {"n0", "n1"};
+  EXPECT_THAT(plan_as_surveyed(model, nodes).members, testing::UnorderedElementsAre(2, 3, 4));
+}
+
 TEST(Placement, GivesTheOddModuleToTheFastPair) {
   for (NodeId fast = 0; fast < 8; ++fast) {
     std::vector<NodeSpec> nodes = equal_nodes(8);
