@@ -79,9 +79,10 @@ void Member::handle(NodeId from, Promise& promise) {
   campaign_->answers[from] = {contacts_[from].last.standing, std::move(promise)};
 }
 
-void Member::handle(NodeId from, Resign& /*resign*/) {
+void Member::handle(NodeId from, Resign& resign) {
   if (from != leader_) return;
-  quiet_since_ = now_ - patience_with(from);
+  // A successor does not wait for its turn.
+  quiet_since_ = now_ - (resign.to_successor ? 2 : 1) * patience_with(from);
   attempts_ = 0;  // a promise to the one that has given up is no reason to back off
 }
 
@@ -112,7 +113,7 @@ Nanos Member::campaign_time() const {
   Nanos turn = log_.standing == Standing::kVoter ? 0 : 2;
   for (const NodeId node : members()) {
     if (node == options_.self && node != leader_) break;
-    if (node != leader_) ++turn;
+    if (node != leader_ && node != log_.epoch.newcomer) ++turn;
   }
   Nanos wait = patience;
   for (int i = 0; i < attempts_ && wait < kLongestBackOff; ++i) wait = std::min(2 * wait, kLongestBackOff);
@@ -221,7 +222,7 @@ void Member::resign(NodeId successor) {
   leader_ = kNoNode;
   quiet_since_ = now_;
   attempts_ = 1;
-  successor == kNoNode ? send_to_members(Resign{}) : send(successor, Resign{});
+  successor == kNoNode ? send_to_members(Resign{}) : send(successor, Resign{.to_successor = true});
 }
 
 }  // namespace myelin::consensus

@@ -123,7 +123,8 @@ struct Status {
 };
 
 struct Resign {
-  MYELIN_FIELDS()
+  bool to_successor = false;  // the other follower is not told
+  MYELIN_FIELDS(to_successor)
 };
 
 // What every message says about its sender.

@@ -160,6 +160,16 @@ TEST(TakeOver, IsNotNeededForAnEntryThatBothFollowersHave) {
   EXPECT_EQ(cluster.history.size(), entries + 1);
 }
 
+TEST(TakeOver, ByAChosenSuccessorWaitsForNoTurn) {
+  Cluster cluster(1, 3);
+  cluster.workload.patience = 60 * kMillisecond;
+  warm_up(cluster);
+  cluster.log(0).hand_over(2);
+  cluster[0].wake();
+  EXPECT_LT(longest_stall(cluster, 100 * kMillisecond), 6 * kMillisecond);
+  EXPECT_EQ(cluster.leader(), 2);
+}
+
 TEST(RoundTrip, IsNotLengthenedByAFewStallsButByASlowerNetwork) {
   consensus::RoundTrip round_trip;
   Nanos now = 0;
