@@ -60,6 +60,7 @@ void Member::receive(NodeId from, ByteView bytes) {
   if (epoch < log_.epoch.number) return send_status(from);
   if (epoch > log_.epoch.number) enter(contacts_[from].last.epoch);
   if (!is_member() || !contains(members(), from)) return;
+  heard_at_ = now_;
   if (contacts_[from].last.epoch.newcomer == kNoNode) log_.epoch.newcomer = kNoNode;
   for (const NodeId node : contacts_[from].last.written_off) write_off(node);
   std::visit([&](auto& body) { handle(from, body); }, message.body);

@@ -24,6 +24,7 @@ class Member final : public ReplicatedLog {
   void hand_over(NodeId to) override;
   bool outruns_a_member() const override;
   LogIndex synced_by(NodeId member) const override;
+  Nanos heard_at() const override { return heard_at_; }
 
   const std::vector<NodeId>& members() const override { return log_.epoch.members; }
   NodeId leader() const override { return leader_; }
@@ -161,6 +162,7 @@ class Member final : public ReplicatedLog {
   bool started_ = false;
   std::vector<NodeId> retired_;
   Nanos now_ = 0;
+  Nanos heard_at_ = 0;
   LogIndex applied_ = 0;
   LogIndex stored_commit_ = 0;  // as read from the disk
   bool rereading_ = false;      // applying the entries before that is taking several polls

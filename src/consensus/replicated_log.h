@@ -65,6 +65,8 @@ class ReplicatedLog {
   virtual bool outruns_a_member() const = 0;
   // On the leader: how many of its entries that member is known to have synced.
   virtual LogIndex synced_by(NodeId member) const = 0;
+  // When a message last came from any other member.
+  virtual Nanos heard_at() const = 0;
 
   virtual const std::vector<NodeId>& members() const = 0;  // as far as this node knows
   virtual NodeId leader() const = 0;                       // a guess, or kNoNode

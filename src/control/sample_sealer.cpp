@@ -30,6 +30,8 @@ constexpr std::size_t kMaxValuesOverdue = 1 << 25;
 constexpr std::size_t kMaxInterventionValues = 8 * limits::kSampleValues;
 constexpr std::size_t kMaxValuesForwarded = 1 << 15;  // in one message
 constexpr std::size_t kMaxWitnessBacklog = std::size_t{4} << 20;
+// A sensor that gets less has no time to wait for word from a follower either.
+constexpr Tick kMaxGrace = 3;
 // Of older ticks a follower speaks only when it is summoned.
 constexpr Tick kMaxWitnessedTicks = 64;
 // Longer than a take-over from one lost leader, who would be waited for in vain.
@@ -65,7 +67,7 @@ SampleSealer::SampleSealer(RunContext& context, const Ledger& ledger, InputSearc
       mode_(context.run->options.sensor_modes[sensor]),
       // Both cost a little of the sensor's slack. Fewer seals mean fewer messages and syncs.
       stride_(seal_stride(spec_, context.run->plan)),
-      grace_(std::min<Tick>((spec_.delay - spec_.deadline) / 5, 3)) {}
+      grace_(std::min<Tick>((spec_.delay - spec_.deadline) / 5, kMaxGrace)) {}
 
 bool SampleSealer::paced_now() const { return context_.run->options.paced && context_.running(); }
 
@@ -104,6 +106,7 @@ SampleSealer::Key SampleSealer::key_of(const msg::Offer& offer) const {
 void SampleSealer::receive(Peer from, msg::Offers& offers) {
   follow_clock();
   watch_gaps();
+  offered_at_ = context_.now;
   if (offers.asked != 0 && offers.clock == clock_) {
     answers_[from].asked = offers.asked;
     answers_[from].clock = clock_;
@@ -302,6 +305,11 @@ void SampleSealer::watch_deadlines() {
   catching_up_to_ = proposed_ + 2 * std::clamp<Tick>(tick - std::exchange(watched_, tick), 1, kBlockTicks);
   overdue_.push_back(overdue());
   if (std::ssize(overdue_) > grace_ + 1) overdue_.pop_front();
+  // What holds a sample up on its way here may hold up the witnesses too. Their word gets a tick to follow
+  // the first message that comes through again.
+  const Nanos heard_at = std::min(std::max(log_.heard_at(), offered_at_), context_.now);
+  const Tick silence = (context_.now - heard_at) / kTickLength;
+  heard_past_ = std::exchange(next_heard_past_, overdue_in(tick - silence + 1));
 }
 
 bool SampleSealer::is_due(Held::iterator next) const {
@@ -337,7 +345,9 @@ void SampleSealer::hold_hearing() {
   if (std::exchange(interrupted_, false) && !hearing_ && outage > kOutageTicks) {
     std::vector<NodeId> others = log_.members();
     std::erase(others, context_.self);
-    hearing_.emplace(std::move(others), context_.now, outage * kTickLength);
+    // A take-over that was only a little slow must not take twice as long for that.
+    hearing_.emplace(std::move(others), context_.now,
+                     std::min(outage, 2 * (outage - kOutageTicks)) * kTickLength);
   }
   if (!hearing_ || !hearing_->goes_on(context_.now)) return hearing_.reset();
   for (const NodeId member : hearing_->summon(context_.now))
@@ -407,7 +417,9 @@ Tick SampleSealer::sealable(std::optional<Tick> sensed) const {
     if (overdue_.empty()) return proposed_;
     stride = stride_;
     // A tick that has its sample need not wait for its deadline.
-    const Tick closed = hearing_ ? proposed_ : std::max(proposed_, std::min(overdue_.front(), overdue()));
+    const Tick past_grace =
+        std::min({overdue_.front(), overdue(), grace_ == kMaxGrace ? heard_past_ : kMaxTick});
+    const Tick closed = hearing_ ? proposed_ : std::max(proposed_, past_grace);
     to = past_offers(closed, current_tick() + 1);
     if (limit == progress.end && awaits_last_sample()) --limit;
   } else if (mode_ != SensorMode::kLive) {

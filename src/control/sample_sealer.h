@@ -119,6 +119,7 @@ class SampleSealer {
   std::int64_t resolved_at_entry_ = 0;
   std::int64_t resolved_at_search_ = 0;
   bool offered_ = false;
+  Nanos offered_at_ = 0;
   std::uint64_t leadership_ = 0;
   Tick proposed_ = 0;                              // under that leadership
   std::optional<msg::Fingerprint> last_proposed_;  // of the last values accepted, likewise
@@ -129,6 +130,10 @@ class SampleSealer {
   Tick watched_ = -1;         // the last of those ticks
   Key witnessed_;             // what came on time before it has gone to `witnessed_to_`
   NodeId witnessed_to_ = kNoNode;
+  // Somebody was heard after the deadlines of the ticks before these: as of the last tick but one, and the
+  // last.
+  Tick heard_past_ = 0;
+  Tick next_heard_past_ = 0;
   bool interrupted_ =
       true;  // this member has not led and run all the time since it last looked for an outage
   std::optional<Hearing> hearing_;

@@ -18,6 +18,7 @@ struct HeldLog final : ReplicatedLog {
   void hand_over(NodeId /*to*/) override {}
   bool outruns_a_member() const override { return false; }
   LogIndex synced_by(NodeId /*member*/) const override { return synced; }
+  Nanos heard_at() const override { return deaf_since; }
   const std::vector<NodeId>& members() const override { return nodes; }
   bool voting() const override { return true; }
   const consensus::LogState* state() const override { return nullptr; }
@@ -34,6 +35,7 @@ struct HeldLog final : ReplicatedLog {
 
   std::uint64_t reign = 1;
   LogIndex synced = 0;
+  Nanos deaf_since = kNever;
   std::vector<Entry> proposals;
   std::vector<NodeId> nodes{0, 1, 2};
 };

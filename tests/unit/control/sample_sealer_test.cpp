@@ -111,6 +111,28 @@ TEST_F(SampleSealerTest, AStallTooShortForAHearingLeavesTheWitnessesTheirGrace) 
   EXPECT_THAT(answers(), ElementsAre("4 accepted", "5 late"));
 }
 
+TEST_F(SampleSealerTest, ALeaderThatHearsNobodyForAWhileWaitsForTheWitnesses) {
+  wait(4);
+  log.deaf_since = context.now;
+  wait(15);
+  log.deaf_since = kNever;
+  for (const Tick tick : {4, 5}) offer(tick);
+  wait(1);
+  hear_witness(1, 4);
+  wait(2);
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("4 accepted", "5 late"));
+}
+
+TEST_F(SampleSealerTest, ASlowTakeOverDoesNotWaitAsLongAgainForTheLostLeader) {
+  log.reign = 0;
+  wait(32);
+  testify(1, lead_after_outage(), {});
+  wait(10);
+  commit();
+  EXPECT_GE(sealed(), 32);
+}
+
 TEST_F(SampleSealerTest, AFollowerBearsWitnessOnlyToWhatCameInTimeAndIsNotSealed) {
   log.reign = 0;
   for (const Tick tick : {1, 4}) offer(tick);
