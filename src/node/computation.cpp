@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/leads.h"
 #include "store/inherited_blocks.h"
 
 namespace myelin {
@@ -76,7 +77,9 @@ CheckpointPtr Computation::checkpoint_to_load() const {
     if (in_tail && (pages_.lacking(*begun) == 0 || (!whole && pages_.target() == begun))) return begun;
   } else if (bound_for() >= tail.start()) {
     // Pages take about as long to load as their sweep takes to compute.
-    return whole && bound_for() + 2 * kBlockTicks < sweep_start(*whole) ? whole : nullptr;
+    const double surge = learns_ ? 1 : std::max(surge_of(context_.run->plan, module_, tick_cost()), 1.0);
+    const auto not_worth_it = static_cast<Tick>(2 * kBlockTicks / surge);
+    return whole && bound_for() + not_worth_it < sweep_start(*whole) ? whole : nullptr;
   }
   // They are loaded as they come.
   return whole || !pages_.target() || pages_.target()->tick > tail.end() ? whole : pages_.target();

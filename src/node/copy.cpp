@@ -200,8 +200,11 @@ std::optional<Tick> Copy::worth_skipping() const {
   const Tick from = std::max(computation_->bound_for(), tail().checkpoints().back()->tick);
   const auto leader = context_.placement.leaders.find(module_);
   if (leader != context_.placement.leaders.end() && leader->second == context_.self) {
-    // Its twin has gone on while the last one was under way, and a second would come no sooner.
-    const Tick margin = context_.now < given_checkpoint_at_ + kSecond / 4 ? 2 * kBlockTicks : kBlockTicks / 4;
+    // It recomputes what costs no more than that many calm ticks. Its twin has gone on while the last
+    // checkpoint was under way, and a second would come no sooner.
+    const double surge = surge_of(context_.run->plan, module_, computation_->tick_cost());
+    const Tick least = context_.now < given_checkpoint_at_ + kSecond / 4 ? 2 * kBlockTicks : kBlockTicks / 4;
+    const Tick margin = std::max(least, static_cast<Tick>(kFreshTicks / std::max(surge, 1.0)));
     return std::max(from + margin, context_.progress.saved - kFreshTicks / 2);
   }
   return end_of_burst(tail(), std::max(from, tail().end() - kMostRecomputed));
