@@ -46,6 +46,7 @@ Nanos NewestSample::send_if_due(Client& client, Nanos now) {
   const Progress& progress = cluster.progress();
   const std::optional<Nanos> time = cluster.time(now);
   if (waiting_since_ == kNever || !time || progress.clock != clock_) return kNever;
+  if (client.sensor(sensor_).unanswered() >= kMostOffersUnanswered) return kNever;
   const Tick tick = tick_for(cluster, now);
   if (cluster.tick(now) == cluster.tick(waiting_since_) || tick <= last_sent_ || tick >= progress.end) {
     const Nanos wait = progress.start_of(cluster.tick(now) + 1) - *time;

@@ -40,6 +40,18 @@ TEST_F(Steering, TakesEachTickFromTheFirstCopy) {
   EXPECT_EQ(take_all(), 4);
 }
 
+TEST_F(Steering, OnlyAnActuatorsLastStreamCancels) {
+  auto other = client.actuator(1);
+  announce(0);
+  EXPECT_THAT(receivers<msg::Subscribe>(), Contains(0));
+  other.reset();
+  poll();
+  EXPECT_THAT(receivers<msg::Subscribe>(), ElementsAre());
+  stream.reset();
+  poll();
+  EXPECT_THAT(receivers<msg::Subscribe>(), ElementsAre(0, 1));
+}
+
 TEST_F(Steering, KeepsFramesThatOvertookAnother) {
   announce(0);
   frame(0, 20, 26);

@@ -1,0 +1,87 @@
+#include "client/newest_sample.h"
+
+#include "harness.h"
+
+namespace myelin::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::Pair;
+
+class Offering : public ClientTest {
+ protected:
+  Offering() { announce(0); }
+
+  void offer(float value) {
+    newest.replace({value}, client, host.time);
+    wait(0);
+  }
+  void wait(Nanos duration) {
+    pass(duration);
+    newest.poll(client, host.time);
+    poll();
+  }
+  void refuse(Tick tick, float value) {
+    from(kLeader, msg::Answers{0, {{tick, msg::Answer::Outcome::kLate, fingerprint({value})}}});
+    wait(0);
+  }
+  std::map<Tick, float> sent() {
+    std::map<Tick, float> samples;
+    for (const auto& [node, offers] : take_sent<msg::Offers>()) {
+      for (const msg::Offer& each : offers.offers) samples[each.sample.tick] = each.sample.values[0];
+    }
+    return samples;
+  }
+
+  NewestSample newest{0, [](const auto&) {}};
+};
+
+TEST_F(Offering, EachTicksNewestLeavesAsItEnds) {
+  offer(1);
+  wait(kTickLength - 1);
+  offer(2);
+  EXPECT_THAT(sent(), IsEmpty());
+  EXPECT_EQ(newest.poll(client, host.time), host.time + 1);
+  ++host.time;
+  offer(3);
+  EXPECT_THAT(sent(), ElementsAre(Pair(0, 2)));
+  wait(kTickLength);
+  wait(kTickLength);
+  EXPECT_THAT(sent(), ElementsAre(Pair(1, 3)));
+}
+
+TEST_F(Offering, AStallOfTheClientMakesNoneLate) {
+  offer(1);
+  wait(20 * kTickLength);
+  EXPECT_THAT(sent(), ElementsAre(Pair(19, 1)));
+}
+
+TEST_F(Offering, ALateOneGoesAgainUnlessANewerHasCome) {
+  offer(1);
+  wait(kTickLength);
+  refuse(0, 1);
+  wait(kTickLength);
+  offer(2);
+  wait(kTickLength);
+  refuse(1, 1);
+  wait(kTickLength);
+  EXPECT_THAT(sent(), ElementsAre(Pair(0, 1), Pair(1, 1), Pair(2, 2)));
+}
+
+TEST_F(Offering, ANewClockGetsOnlyTheNewest) {
+  for (const float value : {1.0F, 2.0F}) {
+    offer(value);
+    wait(5 * kTickLength);
+  }
+  EXPECT_THAT(sent(), ElementsAre(Pair(4, 1), Pair(9, 2)));
+  ++progress.clock;
+  progress.origin = host.time + kRunClockAhead;
+  announce(0);
+  wait(0);
+  wait(kTickLength);
+  EXPECT_THAT(sent(), ElementsAre(Pair(0, 2)));
+}
+
+}  // namespace
+}  // namespace myelin::testing
