@@ -45,7 +45,7 @@ class Robot:
                 publisher.publish(message)
             for _ in range(30):
                 rclpy.spin_once(self.node, timeout_sec=0)
-            assert self.bridge.poll() in (None, 0)
+            assert self.bridge.poll() != 2
             return condition()
 
         return wait_until(holds, what)
@@ -121,6 +121,10 @@ def the_robot_stops_whenever_the_loop_is_open():
         robot.stops("late", "halted")
         signal_nodes(signal.SIGCONT)
         robot.drives()
+        signal_nodes(signal.SIGSTOP)
+        robot.stops("late", "halted")
+        signal_nodes(signal.SIGKILL)  # the command starts them again, under a new clock
+        robot.drives()
         job.stop()
         robot.stops("ended")
         assert robot.bridge.wait() == 0
@@ -135,6 +139,23 @@ def the_robot_stops_when_the_node_is_ended():
         robot.stops("ended")
         assert robot.bridge.wait() == 0
         job.stop()
+
+
+def the_robot_stops_when_the_run_crashes():
+    robot = WheeledRobot()
+    brain().save("model.toml")
+    command = subprocess.Popen(
+        [myelin.PROGRAM, "run", "model.toml", "--out=run", f"--ticks={ENDLESS}", "--threads=1"]
+    )
+    robot.scan()
+    robot.drives()
+    with myelin.connect("run") as run:
+        wait_until(run.saved, "there is something to replay")
+    command.send_signal(signal.SIGSTOP)
+    signal_nodes(signal.SIGKILL)
+    command.kill()
+    robot.stops("ended")
+    assert robot.bridge.wait() == 1
 
 
 def joints_twists_and_arrays_go_both_ways():
@@ -177,6 +198,9 @@ def joints_twists_and_arrays_go_both_ways():
             rewards.publish(Float32MultiArray(data=data))
         robot.wait_until(lambda: accepted(run, "reward") == [[-1], [3], [-1]], "the reward has come and gone")
         robot.wait_until(lambda: angles and any(any(each.effort) for each in efforts), "commands come")
+        robot.repeat("/joint_states", JointState(name=["knee"], position=[9.0], velocity=[4.0]))
+        robot.wait_until(lambda: [3, 9, 6, 4] in accepted(run, "joints"), "the knee alone is heard")
+        robot.wait_until(lambda: robot.state() == "quiet joint_states", "the hip is missed")
         published = run.tick()
         wait_until(lambda: run.saved() > published, "their ticks are saved")
         job.stop()

@@ -13,6 +13,7 @@ from harness import REPOSITORY
     [
         "the_robot_stops_whenever_the_loop_is_open",
         "the_robot_stops_when_the_node_is_ended",
+        "the_robot_stops_when_the_run_crashes",
         "joints_twists_and_arrays_go_both_ways",
     ],
 )

@@ -1,6 +1,7 @@
 """What each type of message has to say, as a flat vector of numbers."""
 
 import math
+import time
 from abc import ABC, abstractmethod
 from typing import Any
 
@@ -25,6 +26,10 @@ class Layout(ABC):
     @abstractmethod
     def read(self, message: Any) -> Vector | None:
         """None if it has nothing to say yet. Raises BadMessage."""
+
+    def age_s(self) -> float:
+        """Of the oldest of the numbers that read() has just given."""
+        return 0.0
 
 
 class CommandLayout(Layout):
@@ -83,6 +88,7 @@ class Joints(CommandLayout):
         self._fields = table.names("fields", ["position"], among=("position", "velocity", "effort"))
         self._columns = {joint: column for column, joint in enumerate(self._joints)}
         self._state = np.full((len(self._fields), len(self._joints)), np.nan)
+        self._heard = np.zeros(len(self._joints))
         self.size = self._state.size
         self.zero_stops = "position" not in self._fields
 
@@ -92,10 +98,14 @@ class Joints(CommandLayout):
         columns = [self._columns[message.name[place]] for place in places]
         if places:
             self._state[:, columns] = [self._field(message, field)[places] for field in self._fields]
+            self._heard[columns] = time.monotonic()
         if not (known := np.isfinite(self._state)).all():
             row, column = np.argwhere(~known)[0]
             raise BadMessage(f'joint "{self._joints[column]}" has no finite {self._fields[row]} yet')
         return self._state.flatten() if places else None
+
+    def age_s(self) -> float:
+        return time.monotonic() - float(self._heard.min())
 
     def write(self, values: Vector, message: Any) -> None:
         message.name = self._joints

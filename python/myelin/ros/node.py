@@ -69,7 +69,7 @@ class _Subscriber:
         try:
             if (sample := self.spec.sample(message)) is not None:
                 self._run.offer(self.spec.name, sample)
-                self._heard = time.monotonic()
+                self._heard = time.monotonic() - self.spec.layout.age_s()
                 self._owes_quiet_sample = True
         except (BadMessage, InputError) as cause:
             if time.monotonic() - self._complained >= _COMPLAINT_PERIOD_S:

@@ -82,13 +82,13 @@ class SensorTopic:
         self.qos = _read_qos(table, "best_effort", 5)  # which any publisher matches
         self.type, layout = _read_type(table, LAYOUTS)
         sensor = sensors[self.name]
-        self._layout = layout(
+        self.layout = layout(
             table, table.rows("weights").shape[1] if table.has("weights") else sensor.channels
         )
         self._convert = None
         if sensor.kind != "spikes":
-            self._convert = _Conversion(table, self._layout.size, sensor.channels)
-        elif not isinstance(self._layout, Array):
+            self._convert = _Conversion(table, self.layout.size, sensor.channels)
+        elif not isinstance(self.layout, Array):
             table.fail("a sensor of spikes takes an array of the channels that fire")
         self.timeout_s = table.number("timeout", 500, _LEAST_TIMEOUT_MS, _MOST_TIMEOUT_MS) / 1000
         self.stops_robot = False
@@ -101,11 +101,11 @@ class SensorTopic:
 
     def sample(self, message: Any) -> Vector | None:
         """None if the message has nothing for this sensor. Raises BadMessage."""
-        values = self._layout.read(message)
+        values = self.layout.read(message)
         if values is None or self._convert is None:
             return values
-        if len(values) != self._layout.size:
-            raise BadMessage(f"it has {len(values)} values, not {self._layout.size}")
+        if len(values) != self.layout.size:
+            raise BadMessage(f"it has {len(values)} values, not {self.layout.size}")
         return self._convert(values)
 
 
