@@ -98,14 +98,13 @@ class Drive:
 
 
 def drive(run: myelin.Connection) -> Drive:
-    """The closed loop: in every tick, send what the rover sees, and drive by the brain's newest word."""
+    """The closed loop: in every tick, send what the rover sees, and drive by the command that is due."""
     rover = Rover(rays=run.info.sensors[0].channels)
     wheels = run.actuator("wheels")
     result = Drive()
     for tick in run.ticks():
         run.send("range", tick, rover.sense())
-        while newest := wheels.poll():
-            rover.set_wheels(newest[1])
+        rover.set_wheels(wheels.now()[1])
         rover.step()
         result.path.append(rover.position())
         if rover.touching():
