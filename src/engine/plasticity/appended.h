@@ -18,6 +18,7 @@ class Appended {
       values_.resize(2 * (size_ + most + kLanes));
     return values_.data() + size_;
   }
+  T* end() { return values_.data() + size_; }
   void end_at(const T* end) { size_ = end - values_.data(); }
   std::size_t size() const { return size_; }
   // Empties the list. They last until more are appended.

@@ -4,180 +4,184 @@
 #define HWY_TARGET_INCLUDE "engine/plasticity/bulk_kernels.cpp"
 #include <hwy/foreach_target.h>
 
+#include "engine/plasticity/pair_sums-inl.h"
 #include "engine/plasticity/steps-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
-// The step of a synapse that the kernel knows too little of.
-inline constexpr float kUnknown = 0x1p30F;
-inline constexpr std::size_t kBlock = 16;  // vectors
-inline constexpr std::size_t kAhead = 2 * kBlock;
-inline constexpr std::size_t kFetchedBefore = 12;  // subrows of a call, by the one before
+inline constexpr std::size_t kAhead = kBlock + 256 / kWidth;  // vectors that are fetched before their turn
+inline constexpr std::size_t kFetchedBefore = 12;             // subrows of a call, by the one before
 
-// Up to kWidth neighbours in one subrow.
-struct SynapseVector {
-  std::uint32_t place;
-  std::uint16_t visit;
-  std::uint16_t size;
-};
-
-// Some vectors go through each stage together. In one long loop the processor would fill up with instructions
-// that wait for a record, and could not begin to load the next.
-struct Block {
-  std::span<const SynapseVector> vectors;
-  alignas(64) std::uint32_t targets[kBlock][kWidth];
-  alignas(64) std::uint32_t offsets[kBlock][kWidth];  // of their records
-  alignas(64) std::uint32_t sent[kBlock][kWidth];
-  Words weights[kBlock];
-  Columns records[kBlock];
-  Floats steps[kBlock];
-};
-
-// Appends those of some visits.
+// Appends those of some visits. A subrow's short vector is its first, so that the next one writes over it.
 HWY_NOINLINE void list_vectors(const BulkJob& job, std::size_t first, std::size_t last,
                                Appended<SynapseVector>& list) {
+  const hn::CappedTag<std::uint64_t, 8> tag;
+  const auto steps = hn::ShiftLeft<std::countr_zero(kWidth)>(hn::Iota(tag, 0));
+  const std::uint32_t* firsts = job.firsts;
+  const std::uint32_t* ends = job.ends;
+  std::size_t synapses = 0;
+  for (std::size_t visit = first; visit < last; ++visit) synapses += ends[visit] - firsts[visit];
+  SynapseVector* vectors = list.room_for(synapses / kWidth + last - first + 1);
   for (std::size_t visit = first; visit < last; ++visit) {
-    const std::uint32_t size = job.ends[visit] - job.firsts[visit];
+    const std::uint32_t place = firsts[visit];
+    const std::uint32_t size = ends[visit] - place;
     const std::uint32_t count = (size + kWidth - 1) / kWidth;
-    SynapseVector* const vectors = list.room_for(count);
-    const hn::CappedTag<std::uint64_t, 8> tag;
-    auto some = hn::Set(tag, job.firsts[visit] | visit << 32U | std::uint64_t{kWidth} << 48U) +
-                hn::ShiftLeft<std::countr_zero(kWidth)>(hn::Iota(tag, 0));
+    const std::uint16_t rest = (size - 1) % kWidth + 1;
+    vectors[0] = {place, static_cast<std::uint16_t>(visit), rest};
+    auto some = hn::Set(tag, (place + rest) | visit << 32U | std::uint64_t{kWidth} << 48U) + steps;
     // Mostly one turn, which can be foreseen.
-    for (std::size_t at = 0; at < std::max(count, 1U);) {
+    for (std::size_t at = 1; at < std::max(count, 2U);) {
 #pragma GCC unroll 4
       for (std::size_t lane = 0; lane < kLanes; lane += hn::MaxLanes(tag), at += hn::MaxLanes(tag)) {
-        std::memcpy(vectors + at, &some, hn::MaxLanes(tag) * sizeof(SynapseVector));
+        hn::StoreU(some, tag, reinterpret_cast<std::uint64_t*>(vectors + at));
         some += hn::Set(tag, kWidth * hn::MaxLanes(tag));
       }
     }
-    vectors[size / kWidth].size = size % kWidth;
-    list.end_at(vectors + count);
+    vectors += count;
   }
+  asm("" : : : "memory");  // they were written as another type
+  list.end_at(vectors);
 }
 
-HWY_NOINLINE void read_block(const BulkJob& job, Block& block) {
-  const std::uint16_t* near = job.synapses.targets.data();
-  // Empty lanes add their 0 to different sums, or each add would wait for the last.
-  const Words spare = hn::Min(hn::Iota(kWord, 0), splat_word(job.slots.size() - 1));
-  const std::uint8_t* far = job.synapses.far_targets.data();
-  const std::uint32_t* wide = job.synapses.wide_weights.data();
-  for (std::size_t index = 0; const auto [place, visit, size] : block.vectors) {
-    Words targets = widened(near + place);
-    if (HWY_UNLIKELY(far != nullptr)) targets |= hn::ShiftLeft<16>(widened(far + place));
-    targets = hn::IfThenElse(hn::FirstN(kWord, size), targets, spare);
-    hn::Store(targets, kWord, block.targets[index]);
-    hn::Store(offsets_of_records(targets), kWord, block.offsets[index]);
-    block.weights[index++] = HWY_LIKELY(wide != nullptr)
-                                 ? load_first(wide + place, size)
-                                 : load_first(&job.synapses.narrow_weights[place], size);
+// Takes vectors through a kernel's stages, a block at a time, and then sends their weights. In one long loop
+// the processor would fill up with instructions that wait for each other.
+//
+// kUsual says that weights are wide and stored, targets near, and subrows empty or at least a vector long.
+template <bool kUsual, class Kernel>
+class Blocks {
+ public:
+  static HWY_NOINLINE std::uint32_t visit(const Kernel& kernel, const BulkJob& job,
+                                          std::span<const SynapseVector> vectors, std::uint32_t widest) {
+    std::array<Slot, kBlock> slots;
+    Words checksum = splat_word(0);
+    for (std::size_t first = 0; first < vectors.size(); first += kBlock) {
+      const auto block = vectors.subspan(first, std::min(kBlock, vectors.size() - first));
+      read_synapses(job, block, slots.data());
+      read_targets(kernel, job, block, slots.data());
+      kernel.find_pairs(block, slots.data());
+      change(kernel, job, block, slots.data(), checksum);
+      if (job.sent != nullptr) send(*job.sent, block, slots.data(), widest);
+    }
+    return sum_of(checksum);
   }
-}
 
-HWY_NOINLINE void read_records(const BulkJob& job, Block& block) {
-  const TargetRecord* records = job.terms.records + (job.slots.first - job.synapses.slots.first);
-  for (std::size_t index = 0, count = block.vectors.size(); index < count; ++index)
-    block.records[index] = load_records(records, block.offsets[index]);
-}
+ private:
+  using Slot = VectorSlot<typename Kernel::Held>;
+  using Block = std::span<const SynapseVector>;
 
-// Meanwhile memory is idle, so it fetches as many vectors from `ahead` on.
-template <class Kernel>
-HWY_NOINLINE void find_steps(const Kernel kernel, const BulkJob& job, Block& block,
-                             const SynapseVector* ahead, Words& checksum) {
-  const std::uint16_t* targets = job.synapses.targets.data();
-  const bool stores = job.stores;
-  const std::uint32_t* weights = job.synapses.wide_weights.data();
-  const RowTerms* visits = job.visits.data();
-  for (std::size_t index = 0; const auto [place, visit, size] : block.vectors) {
-    __builtin_prefetch(targets + ahead[index].place + kWidth - 1);
-    if (weights != nullptr) ask_for(weights + ahead[index].place + kWidth - 1, stores);
-    const RowTerms& terms = visits[visit];
-    const RowLanes row{splat(terms.scale), splat_word(terms.limits), splat(terms.depression)};
-    SynapseLanes lanes{hn::Load(kWord, block.targets[index]), block.records[index], block.weights[index],
-                       splat(0)};
-    constexpr bool kHasEligibilities = std::is_same_v<Kernel, DopamineKernel>;
-    auto* const eligibilities = reinterpret_cast<std::uint32_t*>(job.synapses.eligibilities.data());
-    const Words before = kHasEligibilities ? load_first(eligibilities + place, size) : splat_word(0);
-    lanes.eligibilities = floats_in(before);
-    const auto [step, unknown] = kernel(row, lanes);
-    block.steps[index++] = hn::IfThenElse(unknown, splat(kUnknown), step);
-    if (!kHasEligibilities || !stores) continue;
-    const Mask known = hn::AndNot(unknown, hn::FirstN(kFloat, size));
-    const Words after = hn::BitCast(kWord, lanes.eligibilities);
-    store_first(either(known, after, before), size, eligibilities + place);
-    const Words dither =
-        splat_word(dither_of(terms.seed, job.slots.first)) + lanes.targets * splat_word(kStir);
-    checksum += either(known, after, splat_word(0)) * (hn::Not(dither) | splat_word(1));
-  }
-}
-
-HWY_NOINLINE void take_steps(const BulkJob& job, Block& block, Words& total) {
-  Words checksum = total;
-  const Ints least = hn::Set(kInt, job.synapses.least);
-  const Ints full = hn::Set(kInt, job.synapses.full);
-  const Words of_first_slot = splat_word(dither_of(0, job.slots.first));
-  const RowTerms* visits = job.visits.data();
-  const bool stores = job.stores;
-  std::uint32_t* wide = job.synapses.wide_weights.data();
-  std::uint32_t* leftovers = job.leftovers.room_for(kBlock * kWidth);
-  // A teacher leaves too many for a branch to pay.
-  const bool leaves_many = std::holds_alternative<TeacherTerms>(job.terms.rule);
-  for (std::size_t index = 0; const auto [place, visit, size] : block.vectors) {
-    const Words targets = hn::Load(kWord, block.targets[index]);
-    const Words before = block.weights[index];
-    const Floats step = block.steps[index];
-    const Mask unknown = hn::And(hn::FirstN(kFloat, size), step == splat(kUnknown));
-    const Mask known = hn::AndNot(unknown, hn::FirstN(kFloat, size));
-    if (leaves_many || !hn::AllFalse(kFloat, unknown)) leftovers = append_lanes(unknown, place, leftovers);
-    const Words dither = splat_word(visits[visit].seed) + of_first_slot + targets * splat_word(kStir);
-    const Floats fraction =
-        as_floats(hn::ShiftRight<32 - kDitherBits>(dither)) * splat(1.0F / (1U << kDitherBits));
-    const Ints moved = hn::BitCast(kInt, before + truncated(hn::Floor(step + fraction)));
-    const Words after = hn::BitCast(kWord, hn::Min(hn::Max(moved, least), full));
-    const Words sent = either(known, after, splat_word(0));
-    hn::Store(sent, kWord, block.sent[index++]);
-    if (!stores) continue;
-    checksum += sent * (dither | splat_word(1));
-    const Words kept = either(known, after, before);
-    HWY_LIKELY(wide != nullptr) ? store_first(kept, size, wide + place)
-                                : store_first(kept, size, &job.synapses.narrow_weights[place]);
-  }
-  total = checksum;
-  job.leftovers.end_at(leftovers);
-}
-
-HWY_NOINLINE void send_block(const BulkJob& job, Block& block) {
-  const NeuronRange wanted = job.sent->wanted();
-  const bool are_all_wanted = job.sent->wants_all();
-  SentWeights& sent = *job.sent;
-  std::uint64_t events = 0;
-  for (std::size_t index = 0; !are_all_wanted && index < block.vectors.size(); ++index) {
-    const auto lanes =
-        hn::And(hn::FirstN(kWord, block.vectors[index].size),
-                hn::Load(kWord, block.targets[index]) - splat_word(wanted.first) < splat_word(wanted.size()));
-    hn::Store(hn::IfThenElseZero(lanes, hn::Load(kWord, block.sent[index])), kWord, block.sent[index]);
-    events += hn::CountTrue(kWord, lanes);
-  }
-  std::uint32_t synapses = 0;
-  std::uint32_t widest = 0;
-  for (const SynapseVector vector : block.vectors) {
-    synapses += vector.size;
-    widest = std::max<std::uint32_t>(widest, vector.size);
-  }
-  sent.events += are_all_wanted ? synapses : events;
-  // An empty lane's 0 costs less than a branch on each vector's size.
-  constexpr std::size_t kFew = std::min(kWidth, 4U);
-  for (std::size_t index = 0, count = block.vectors.size(); index < count; ++index) {
-#pragma GCC unroll 4
-    for (std::size_t lane = 0; lane < kWidth; lane += kFew) {
-      if (lane < widest) sent.add<kFew>(block.targets[index] + lane, block.sent[index] + lane);
+  static HWY_NOINLINE void read_synapses(const BulkJob& job, Block block, Slot* slot) {
+    const std::uint16_t* const near = job.synapses.targets.data();
+    const std::uint8_t* const far = job.synapses.far_targets.data();
+    const std::uint32_t* const wide = job.synapses.wide_weights.data();
+    // Empty lanes add their 0 to different sums, or each add would wait for the last.
+    const Words spare = hn::Min(hn::Iota(kWord, 0), splat_word(job.slots.size() - 1));
+    for (const SynapseVector& vector : block) {
+      const auto [place, visit, size] = vector;
+      Words targets = widened(near + place);
+      Words weights;
+      if constexpr (kUsual) {
+        weights = widened(wide + place);
+        if (kFetches)
+          hn::Store(offsets_of_records(widened(near + (&vector)[kBlock].place)), kWord, slot->next_offsets);
+      } else {
+        if (HWY_UNLIKELY(far != nullptr)) targets |= hn::ShiftLeft<16>(widened(far + place));
+        targets = hn::IfThenElse(hn::FirstN(kWord, size), targets, spare);
+        weights = HWY_LIKELY(wide != nullptr) ? load_first(wide + place, size)
+                                              : load_first(&job.synapses.narrow_weights[place], size);
+      }
+      hn::Store(offsets_of_records(targets), kWord, slot->offsets);
+      hn::Store(targets, kWord, slot->targets);
+      hn::Store(weights, kWord, slot++->weights);
     }
   }
-}
+
+  // The caches are idle during arithmetic, so half of the next block's records are fetched in each such loop.
+  static constexpr bool kFetches = kUsual && Kernel::kHasRecords;
+  static HWY_INLINE void fetch_records(const Kernel& kernel, const Slot& slot, std::size_t half) {
+    if constexpr (kFetches) {
+#pragma GCC unroll 8
+      for (std::size_t lane = half * kWidth / 2; lane < (half + 1) * kWidth / 2; ++lane)
+        __builtin_prefetch(static_cast<const char*>(kernel.records()) + slot.next_offsets[lane]);
+    }
+  }
+
+  static HWY_NOINLINE void read_targets(const Kernel& given, const BulkJob& job, Block block, Slot* slot) {
+    const Kernel kernel = given;  // which no store can change, so it stays in registers
+    const std::uint16_t* const near = job.synapses.targets.data();
+    const std::uint32_t* const wide = job.synapses.wide_weights.data();
+    const RowTerms* const visits = job.visits.data();
+    const bool stores = kUsual || job.stores;
+    for (const SynapseVector& vector : block) {
+      const std::size_t later = (&vector)[kAhead].place + std::size_t{kWidth - 1};
+      __builtin_prefetch(near + later);
+      if (kUsual || wide != nullptr) ask_for(wide + later, stores);
+      fetch_records(kernel, *slot, 0);
+      kernel.template read<kUsual>(visits[vector.visit], vector, later, *slot++);
+    }
+  }
+
+  static HWY_NOINLINE void change(const Kernel& given, const BulkJob& job, Block block, Slot* slot,
+                                  Words& total) {
+    const Kernel kernel = given;
+    Words checksum = total;
+    std::uint32_t* const wide = job.synapses.wide_weights.data();
+    const RowTerms* const visits = job.visits.data();
+    const bool stores = kUsual || job.stores;
+    const Words of_first_slot = splat_word(dither_of(0, job.slots.first));
+    std::uint32_t* leftovers = job.leftovers.end();
+    for (const SynapseVector vector : block) {
+      fetch_records(kernel, *slot, 1);
+      const Words before = hn::Load(kWord, slot->weights);
+      const Words dither = splat_word(visits[vector.visit].seed) + of_first_slot +
+                           hn::Load(kWord, slot->targets) * splat_word(kStir);
+      auto [after, unknown] = kernel.template change<kUsual>({vector, before, dither}, slot->held, checksum);
+      Mask known = hn::FirstN(kFloat, vector.size);
+      if (Kernel::kLeavesMany || HWY_UNLIKELY(!hn::AllFalse(kFloat, unknown))) {
+        leftovers = append_lanes(hn::And(unknown, known), vector.place, leftovers);
+        known = hn::AndNot(unknown, known);
+      }
+      const Words sending = hn::IfThenElseZero(hn::RebindMask(kWord, known), after);
+      hn::Store(sending, kWord, slot++->weights);
+      if (!stores) continue;
+      checksum += sending * (dither | splat_word(1));
+      const Words kept = either(known, after, before);
+      if constexpr (kUsual) {
+        hn::StoreU(kept, kWord, wide + vector.place);
+      } else {
+        HWY_LIKELY(wide != nullptr)
+            ? store_first(kept, vector.size, wide + vector.place)
+            : store_first(kept, vector.size, &job.synapses.narrow_weights[vector.place]);
+      }
+    }
+    total = checksum;
+    job.leftovers.end_at(leftovers);
+  }
+
+  static HWY_NOINLINE void send(SentWeights& sent, Block block, Slot* slots, std::uint32_t widest) {
+    if (!sent.wants_all()) {
+      const NeuronRange wanted = sent.wanted();
+      for (Slot* slot = slots; const SynapseVector vector : block) {
+        const Words own = hn::Load(kWord, slot->targets) - splat_word(wanted.first);
+        const auto lanes = hn::And(hn::FirstN(kWord, vector.size), own < splat_word(wanted.size()));
+        hn::Store(hn::IfThenElseZero(lanes, hn::Load(kWord, slot->weights)), kWord, slot->weights);
+        sent.events += hn::CountTrue(kWord, lanes);
+        ++slot;
+      }
+    }
+    // An empty lane's 0 costs less than a branch on each vector's size.
+    constexpr std::size_t kAtOnce = kUsual ? kWidth : std::min(kWidth, 4U);
+    for (const Slot& slot : std::span(slots, block.size())) {
+#pragma GCC unroll 4
+      for (std::size_t lane = 0; lane < kWidth; lane += kAtOnce) {
+        if (lane == 0 || lane < widest) sent.add<kAtOnce>(slot.targets + lane, slot.weights + lane);
+      }
+    }
+  }
+};
 
 template <class Kernel>
-HWY_NOINLINE std::uint32_t visit_subrows(const Kernel& kernel, const BulkJob& job) {
+std::uint32_t visit_subrows(const Kernel& kernel, const BulkJob& job) {
   thread_local Appended<SynapseVector> memory;
   Appended<SynapseVector>& list = memory;
   const std::size_t visits = job.visits.size();
@@ -188,34 +192,44 @@ HWY_NOINLINE std::uint32_t visit_subrows(const Kernel& kernel, const BulkJob& jo
   for (std::size_t visit = visits;
        visit < std::min(visits + kFetchedBefore, job.located) && list.size() < count + kAhead; ++visit)
     list_vectors(job, visit, visit + 1, list);
-  list.end_at(std::fill_n(list.room_for(kAhead), kAhead, SynapseVector{}));
-  const std::span<const SynapseVector> vectors = list.take();
-  Block block;
-  Words checksum = splat_word(0);
-  for (std::size_t first = 0; first < count; first += kBlock) {
-    block.vectors = vectors.subspan(first, std::min(kBlock, count - first));
-    read_block(job, block);
-    if (job.terms.records != nullptr) read_records(job, block);
-    find_steps(kernel, job, block, &vectors[first + kAhead], checksum);
-    take_steps(job, block, checksum);
-    if (job.sent != nullptr) send_block(job, block);
+  list.end_at(std::fill_n(list.room_for(kAhead), kAhead, SynapseVector{job.firsts[0]}));
+  const std::span<const SynapseVector> vectors = list.take().first(count);
+
+  std::size_t synapses = 0;
+  std::uint32_t widest = 0;
+  bool is_usual = job.stores && !job.synapses.are_narrow() && !job.synapses.has_far_targets();
+  for (std::size_t visit = 0; visit < visits; ++visit) {
+    const std::uint32_t size = job.ends[visit] - job.firsts[visit];
+    synapses += size;
+    widest = std::max(widest, size);
+    is_usual &= size - 1 >= kWidth - 1;
   }
-  return sum_of(checksum);
+  if (job.sent != nullptr && job.sent->wants_all()) job.sent->events += synapses;
+  if (job.sent != nullptr) job.sent->expect(synapses);
+  job.leftovers.room_for(synapses);
+  if constexpr (HWY_TARGET <= HWY_AVX2) {
+    if (is_usual) return Blocks<true, Kernel>::visit(kernel, job, vectors, widest);
+  }
+  return Blocks<false, Kernel>::visit(kernel, job, vectors, widest);
 }
 
 std::uint32_t visit_all(const BulkJob& job) {
+  const auto in_floats = [&](const auto& rule) { return visit_subrows(InFloats(rule, job), job); };
   if (const auto* terms = std::get_if<CodedTerms>(&job.terms.rule)) {
     const Bounds bounds(job.synapses);
-    return terms->soft_plus ? visit_subrows(CodedKernel<true>{*terms, bounds}, job)
-                            : visit_subrows(CodedKernel<false>{*terms, bounds}, job);
+    return terms->soft_plus ? in_floats(CodedKernel<true>{*terms, bounds})
+                            : in_floats(CodedKernel<false>{*terms, bounds});
   }
-  if (const auto* terms = std::get_if<StdpTerms>(&job.terms.rule))
-    return visit_subrows(StdpKernel{*terms, job}, job);
+  if (const auto* terms = std::get_if<SummedStdpTerms>(&job.terms.rule))
+    return visit_subrows(SummedStdpKernel(*terms, job), job);
+  if (const auto* terms = std::get_if<SummedDopamineTerms>(&job.terms.rule))
+    return visit_subrows(SummedDopamineKernel(*terms, job), job);
+  if (const auto* terms = std::get_if<StdpTerms>(&job.terms.rule)) return in_floats(StdpKernel{*terms, job});
   if (const auto* terms = std::get_if<DopamineTerms>(&job.terms.rule))
-    return visit_subrows(DopamineKernel{*terms, job}, job);
+    return in_floats(DopamineKernel{*terms, job});
   if (const auto* terms = std::get_if<TeacherTerms>(&job.terms.rule))
-    return visit_subrows(TeacherKernel{*terms, job.slots.first}, job);
-  return visit_subrows(ScalingKernel{}, job);
+    return in_floats(TeacherKernel{*terms, job.slots.first});
+  return in_floats(ScalingKernel{});
 }
 
 void age_all(std::span<TargetRecord> records, std::uint16_t more) {

@@ -13,6 +13,7 @@ constexpr Tick kPeriod = 480;  // with short delays, the modulation's past then 
 
 // For each tick of a channel's past. With fewer, the kernel's table takes longer than it saves.
 constexpr double kLeastSynapses = 20;
+constexpr double kLeastSynapsesForSums = 100;
 
 // An eligibility has by then fallen to 1e-21.
 Settling dopamine_settling(const RuleContext& context) {
@@ -33,12 +34,14 @@ class Dopamine final : public PlasticityRule {
     if (context.numerics == 1 &&
         context.projection.synapses() >= kLeastSynapses * kPeriod * modulation_.all_channels())
       codes_.emplace(context, pairing_, kPeriod, false);
+    for (std::uint32_t age = 0; age < modulation_.ages() && suits_sums(context); ++age)
+      shares_.push_back(exp(age / spec_.tau_plus));
   }
 
   void open(Tick tick, const Intake& intake) override {
     tick_ = tick;
     modulation_.open(tick, intake);
-    table_.clear();
+    is_tabulated_ = false;
   }
   void close(Tick tick) override {
     pairing_.close(tick);
@@ -49,6 +52,7 @@ class Dopamine final : public PlasticityRule {
   }
   Tick present(Tick tick, Tick delay) const override { return tick + pairing_.lead(delay); }
   void prefetch(NeuronRange slots) const override { pairing_.prefetch_lists(slots); }
+  void prefetch_target(std::uint32_t slot) const override { pairing_.prefetch_list(slot); }
   Bytes save() const override { return encode(State{pairing_.save(), modulation_.save()}); }
   void load(ByteView saved, Tick tick) override {
     auto [traces, channels] = decode<State>(saved);
@@ -57,9 +61,10 @@ class Dopamine final : public PlasticityRule {
     modulation_.load(channels, tick);
   }
 
-  bool has_kernel() const override { return codes_.has_value(); }
+  bool has_kernel() const override { return codes_.has_value() || !shares_.empty(); }
   void fill_in(std::span<const DueRow> rows, BulkTerms& terms) override {
-    if (table_.empty()) modulation_.tabulate(tick_ + 1, table_);
+    if (!shares_.empty()) return fill_in_sums(rows, terms);
+    if (!std::exchange(is_tabulated_, true)) modulation_.tabulate(tick_ + 1, table_);
     const SpikeCodes& codes = codes_.value();
     terms.rule = DopamineTerms{codes.fill_in(rows, terms), octaves_in_a_tick(spec_.tau_c),
                                modulation_.channels(),     table_.data(),
@@ -104,13 +109,54 @@ class Dopamine final : public PlasticityRule {
  private:
   using State = std::pair<Bytes, std::vector<Modulation::Channel>>;
 
+  // The tables' exponentials must stay far within the range of doubles.
+  bool suits_sums(const RuleContext& context) const {
+    constexpr double kMostTimeConstants = 300;
+    return context.numerics >= 3 && pairing_.lists() != nullptr &&
+           modulation_.ages() <= kMostTimeConstants * std::min(spec_.tau_plus, spec_.tau_c) &&
+           context.projection.synapses() >=
+               kLeastSynapsesForSums * kPeriod * (modulation_.all_channels() - 1);
+  }
+
+  void fill_in_sums(std::span<const DueRow> rows, BulkTerms& terms) {
+    const Tick now = tick_ + 1;
+    if (!std::exchange(is_tabulated_, true)) modulation_.tabulate(now, shares_, entries_, moments_);
+    const Decay& decay = modulation_.decay();
+    const std::uint32_t ages = modulation_.ages();
+    summed_rows_.clear();
+    dopamine_rows_.clear();
+    for (const auto& [row, stretch] : rows) {
+      const auto first_age = static_cast<std::uint32_t>(now - stretch.from + pairing_.lead(stretch.delay));
+      const auto last_age = static_cast<std::uint32_t>(first_age - (stretch.to - stretch.from));
+      SummedRow& sums = summed_rows_.emplace_back(pairing_.summed_row(stretch, spec_.a_plus, spec_.a_minus));
+      sums.to_entry += static_cast<std::int32_t>(ages - first_age);
+      sums.scale /= shares_[first_age];
+      const double left = decay(stretch.to - stretch.from);
+      dopamine_rows_.push_back(
+          {ages - first_age, ages - last_age, left, 1 / left, sums.scale / decay(last_age)});
+    }
+    terms.rule = SummedDopamineTerms{
+        {&pairing_, summed_rows_.data(), entries_.data()},
+        dopamine_rows_.data(),
+        moments_.data(),
+        modulation_.has_one_channel() ? std::nullopt : std::optional(modulation_.channels()),
+        ages};
+  }
+
   const Plasticity& spec_;
   const Precision precision_;
   Pairing pairing_;
   Modulation modulation_;
   std::optional<SpikeCodes> codes_;
   Tick tick_ = 0;
-  std::vector<DopamineSince> table_;  // of that tick, once it is needed
+  bool is_tabulated_ = false;  // for that tick
+  std::vector<DopamineSince> table_;
+  // Instead of those codes and that table, for the kernel that sums pairs.
+  std::vector<double> shares_;
+  std::vector<DoublePair> entries_;
+  std::vector<DoublePair> moments_;
+  std::vector<SummedRow> summed_rows_;
+  std::vector<DopamineRow> dopamine_rows_;
 };
 
 }  // namespace

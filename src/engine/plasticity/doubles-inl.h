@@ -9,7 +9,6 @@
 #include "engine/series.h"
 #include "engine/simd-inl.h"
 
-#if HWY_TARGET <= HWY_AVX2
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
@@ -31,6 +30,8 @@ HWY_INLINE Longs either(DoubleMask mask, Longs yes, Longs no) {
 HWY_INLINE Doubles clamped(Doubles values, Doubles least, Doubles most) {
   return hn::Min(hn::Max(values, least), most);
 }
+
+#if HWY_TARGET <= HWY_AVX2
 
 template <class Tag>
 HWY_INLINE hn::Vec<Tag> load_entries(Tag tag, const double* table, const std::int64_t* indices) {
@@ -86,8 +87,9 @@ HWY_INLINE Doubles exp_slope_of(Doubles x) {
                         (exp_of(x) - doubles(1)) / x);
 }
 
+#endif
+
 }  // namespace myelin::engine::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
-#endif
 
 #endif

@@ -2,11 +2,14 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <variant>
 
 #include "base/types.h"
 
 namespace myelin::engine {
+
+class Pairing;
 
 // All that most synapses need to know of their target, in one load.
 struct alignas(16) TargetRecord {
@@ -89,7 +92,54 @@ struct TeacherTerms {
   std::uint32_t longest = 0;                    // that one can be after that start
 };
 
-using KernelTerms = std::variant<ScalingTerms, CodedTerms, StdpTerms, DopamineTerms, TeacherTerms>;
+// Two doubles that are loaded together.
+struct alignas(16) DoublePair {
+  double first = 0;
+  double second = 0;
+};
+
+// A row's visit under a rule whose pairs only add up, in double precision. Times are those of SpikeLists.
+struct SummedRow {
+  std::int32_t from = 0;         // a target's spikes pair if they come after this time,
+  std::int32_t to = 0;           // and no later than this
+  std::int32_t plain_until = 0;  // a later spike does not pair, or is lacking in its target's trace
+  std::int32_t to_entry = 0;     // from a spike's time to its entry in the table
+  double scale = 0;              // of the entries' sum
+  double trace_factor = 0;       // as in Pairing
+  double a_minus = 0;            // 0 without a spike at the end
+};
+
+struct SummedTerms {
+  const Pairing* pairing = nullptr;
+  const SummedRow* rows = nullptr;
+  const DoublePair* table = nullptr;  // whose first entry is 0
+};
+
+// Additive STDP. An entry is the decay from the stretch's start.
+struct SummedStdpTerms {
+  SummedTerms sums;
+  double offset = 0;  // at an input
+};
+
+// What dopamine needs beside a SummedRow. Entries and moments are as in Modulation::tabulate().
+struct DopamineRow {
+  std::uint32_t first_moment = 0;
+  std::uint32_t last_moment = 0;
+  double left = 0;      // of an eligibility, after the stretch
+  double per_left = 0;  // the inverse
+  double scale = 0;     // of the sum of the entries' second halves
+};
+
+struct SummedDopamineTerms {
+  SummedTerms sums;
+  const DopamineRow* rows = nullptr;
+  const DoublePair* moments = nullptr;
+  std::optional<Channels> channels;  // if there are several
+  std::uint32_t entries = 0;         // of each
+};
+
+using KernelTerms = std::variant<ScalingTerms, CodedTerms, StdpTerms, DopamineTerms, TeacherTerms,
+                                 SummedStdpTerms, SummedDopamineTerms>;
 
 // What a kernel needs for some due rows.
 struct BulkTerms {

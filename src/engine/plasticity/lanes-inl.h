@@ -14,6 +14,36 @@
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
+// Up to kWidth neighbours in one subrow.
+struct SynapseVector {
+  std::uint32_t place;
+  std::uint16_t visit;
+  std::uint16_t size;
+};
+
+inline constexpr std::size_t kBlock = 128 / kWidth;  // vectors that go through each stage together
+
+// What is kept of one from stage to stage.
+template <class Held>
+struct VectorSlot {
+  alignas(sizeof(Words)) std::uint32_t targets[kWidth];  // counting from the strip's first
+  std::uint32_t offsets[kWidth];                         // of their records,
+  std::uint32_t next_offsets[kWidth];                    // and of those in the next block
+  std::uint32_t weights[kWidth];                         // as they were, and then as they are sent
+  Held held;
+};
+
+struct SynapseLanes {
+  SynapseVector vector;
+  Words weights;
+  Words dither;
+};
+
+struct ChangedLanes {
+  Words weights;
+  Mask unknown;  // lanes that the kernel knows too little of
+};
+
 HWY_INLINE Words splat_word(std::uint32_t value) { return hn::Set(kWord, value); }
 HWY_INLINE Floats floats_in(Words bits) { return hn::BitCast(kFloat, bits); }
 

@@ -116,6 +116,20 @@ void Modulation::tabulate(Tick now, std::vector<DopamineSince>& table) const {
   }
 }
 
+void Modulation::tabulate(Tick now, std::span<const double> shares, std::vector<DoublePair>& entries,
+                          std::vector<DoublePair>& moments) const {
+  entries.resize(1 + levels_.size() * ages_);
+  moments.resize(entries.size());
+  for (std::size_t ring = 0, next = 1; ring < integrals_.size(); ring += places_) {
+    for (Tick age = ages_; age-- > 0; ++next) {
+      const std::size_t at = ring + place_of(now - age);
+      const double variation = variations_[ring + place_of(now)] - variations_[at];
+      entries[next] = {shares[age] * integrals_[at], shares[age] * decay_.shares()[age]};
+      moments[next] = {integrals_[at], next_turns_[at] < now ? variation : -variation};
+    }
+  }
+}
+
 std::vector<Modulation::Channel> Modulation::save() const {
   std::vector<Channel> saved;
   for (std::size_t index = 0; index < levels_.size(); ++index) {

@@ -56,6 +56,12 @@ class Modulation {
 
   // For numerics 1: the table of the channels that are kept, whose age 0 is the tick after the open one.
   void tabulate(Tick now, std::vector<DopamineSince>& table) const;
+  // For sums over pairs. Each channel has ages() of both, up to that tick, after a first one that is 0.
+  // An entry is a pair's `shares` by age, times the integral since, and times what is left of an eligibility.
+  // A moment is that integral and its variation, which is negated if the sign has not changed since.
+  void tabulate(Tick now, std::span<const double> shares, std::vector<DoublePair>& entries,
+                std::vector<DoublePair>& moments) const;
+  const Decay& decay() const { return decay_; }
   std::uint32_t ages() const { return ages_; }
   Channels channels() const { return kept_; }
   std::uint32_t all_channels() const { return all_channels_; }

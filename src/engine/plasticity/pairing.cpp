@@ -74,10 +74,24 @@ void Pairing::close(Tick tick) {
 
 double Pairing::target_trace(const Stretch& stretch, std::uint32_t slot) const {
   const Tick tick = stretch.to - 2 * lead(stretch.delay);
-  double sum = trace(slot - slots_.first) * trace_factor(stretch);
-  spikes_.for_each(slot - slots_.first, untraced_ - 1, tick - 1,
-                   [&](Tick fired) { sum += minus_(tick - fired); });
+  const std::uint32_t index = slot - slots_.first;
+  double sum = (lists_ ? lists_->trace(index) : trace(index)) * trace_factor(stretch);
+  for_each_spike(index, untraced_ - 1, tick - 1, [&](Tick fired) { sum += minus_(tick - fired); });
   return sum;
+}
+
+SummedRow Pairing::summed_row(const Stretch& stretch, double a_plus, double a_minus) const {
+  const auto time_of = [&](Tick tick) { return static_cast<std::int32_t>(lists()->time_of(tick)); };
+  const std::int32_t from = time_of(stretch.from - 2 * lead(stretch.delay));
+  const std::int32_t to = time_of(stretch.to - 2 * lead(stretch.delay));
+  const std::int32_t untraced = time_of(untraced_);
+  return {.from = from,
+          .to = to,
+          .plain_until = to == untraced ? to : untraced - 1,
+          .to_entry = -from,
+          .scale = a_plus * source_trace(stretch),
+          .trace_factor = trace_factor(stretch),
+          .a_minus = stretch.ends_in_spike ? a_minus : 0};
 }
 
 void Pairing::load(Bytes saved, Tick tick) {

@@ -29,13 +29,14 @@ class Pairing {
   template <class Visit>
   void for_each_pair(const Stretch& stretch, std::uint32_t slot, const Visit& visit) const {
     const Tick shift = 2 * lead(stretch.delay);
-    spikes_.for_each(slot - slots_.first, stretch.from - shift, stretch.to - shift, [&](Tick fired) {
+    for_each_spike(slot - slots_.first, stretch.from - shift, stretch.to - shift, [&](Tick fired) {
       visit(fired + shift, stretch.trace * plus_(fired + shift - stretch.last_spike));
     });
   }
   // What the spike that ends the stretch finds.
   double target_trace(const Stretch& stretch, std::uint32_t slot) const;
   void prefetch(std::uint32_t slot) const {
+    if (lists_) return prefetch_list(slot);
     spikes_.prefetch(slot - slots_.first);
     __builtin_prefetch(&traces_[(slot - slots_.first) * precision_.width()]);
   }
@@ -53,6 +54,8 @@ class Pairing {
     for (std::size_t layer = 0; lists_ && layer < std::min<std::size_t>(lists_->layers(), 2); ++layer)
       __builtin_prefetch(lists_->layer(layer) + (slot - slots_.first));
   }
+  // For a kernel that reads those lists. Its table counts ticks from the stretch's start.
+  SummedRow summed_row(const Stretch& stretch, double a_plus, double a_minus) const;
   std::uint32_t first_slot() const { return slots_.first; }
   const Decay& plus() const { return plus_; }
   const Decay& minus() const { return minus_; }
@@ -65,6 +68,16 @@ class Pairing {
   }
 
  private:
+  // As in RecentSpikes. The lists are likelier to be in cache.
+  template <class Visit>
+  void for_each_spike(std::uint32_t index, Tick from, Tick to, const Visit& visit) const {
+    std::array<std::uint16_t, 8 * SpikeLists::kMostLayers> times;
+    std::size_t count = 0;
+    if (!lists_ ||
+        !lists_->for_each_after(index, lists_->time_of(from), [&](Tick time) { times[count++] = time; }))
+      return spikes_.for_each(index, from, to, visit);
+    while (count > 0 && times[--count] <= lists_->time_of(to)) visit(times[count] - lists_->time_of(0));
+  }
   void remember(Tick tick);
   void trace_before(Tick tick);
   double trace(std::size_t index) const { return precision_.at(traces_, index); }

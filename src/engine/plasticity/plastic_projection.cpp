@@ -40,6 +40,7 @@ struct PlasticProjection::Scratch {
 
   WorkingCopy copy;
   Appended<std::uint32_t> leftovers;
+  Appended<std::uint32_t> carried;
   std::vector<double> discarded;
   std::vector<Synapse> synapses;
 };
@@ -165,7 +166,8 @@ Load PlasticProjection::load_of(std::uint32_t strip) const {
 void PlasticProjection::warm(std::uint32_t strip, std::uint32_t rows) const {
   const NeuronRange slots = synapses_.slots_of_strip(strip);
   if (amends_ || 8 * subrow_size(strip) * rows <= slots.size()) return;
-  if (!uses_kernel()) return rule_->prefetch(slots);
+  if (!uses_kernel() || (plan_->terms.records == nullptr && !amendment_.frozen))
+    return rule_->prefetch(slots);
   if (plan_->terms.records != nullptr)
     prefetch(plan_->terms.records + (slots.first - synapses_.slots.first), slots.size());
 }
@@ -180,7 +182,7 @@ Tally PlasticProjection::visit(std::uint32_t strip, NeuronRange rows, const Stri
   }
   std::optional<SentWeights> adder;
   SentWeights* const sent =
-      sums == nullptr ? nullptr : &adder.emplace(*sums, synapses_.slots_of_strip(strip));
+      sums == nullptr ? nullptr : &adder.emplace(*sums, synapses_.slots_of_strip(strip), scratch.carried);
   const auto take = [&](auto way, NeuronRange kind, SentWeights* to) {
     if (!is_empty(overlap(rows, kind)))
       tally.checksum += (this->*way)(strip, overlap(rows, kind), to, scratch);

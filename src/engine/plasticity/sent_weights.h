@@ -1,5 +1,6 @@
 #pragma once
 
+#include "engine/plasticity/appended.h"
 #include "engine/synapse_kernels.h"
 
 namespace myelin::engine {
@@ -8,9 +9,18 @@ namespace myelin::engine {
 // sum, but that of another part's target may only get 0.
 class SentWeights {
  public:
-  SentWeights(const StripSums& to, NeuronRange slots)
-      : to_(to), wants_all_(to.wanted.size() == slots.size()) {}
+  SentWeights(const StripSums& to, NeuronRange slots, Appended<std::uint32_t>& scratch)
+      : to_(to), wants_all_(to.wanted.size() == slots.size()), carried_(scratch) {}
 
+  ~SentWeights() {
+    for (const std::uint32_t target : carried_.take()) to_.carries.push_back(to_.first_slot + target);
+  }
+  SentWeights(const SentWeights&) = delete;
+  SentWeights& operator=(const SentWeights&) = delete;
+
+  // Before add() gets so many weights that are not 0. It then calls nothing, which would cost its loop the
+  // vector registers.
+  void expect(std::size_t count) { carried_.room_for(count); }
   bool wants_all() const { return wants_all_; }
   NeuronRange wanted() const { return {to_.wanted.first - to_.first_slot, to_.wanted.last - to_.first_slot}; }
   // The caller counts these, and has made the unwanted ones 0.
@@ -28,6 +38,7 @@ class SentWeights {
   // This counts them itself, and makes the unwanted ones 0.
   void add_wanted(std::span<const std::uint32_t> targets, std::uint32_t* weights) {
     const std::size_t count = targets.size();
+    expect(count);
     const NeuronRange own = wanted();
     std::size_t unwanted = 0;
     for (std::size_t index = wants_all_ ? count : 0; index < count; ++index) {
@@ -44,13 +55,15 @@ class SentWeights {
   std::uint64_t events = 0;
 
  private:
-  [[gnu::noinline, gnu::cold]] void carry(std::uint32_t target) const {
+  [[gnu::always_inline]] void carry(std::uint32_t target) const {
     to_.sums[target] &= INT32_MAX;
-    to_.carries.push_back(to_.first_slot + target);
+    *carried_.end() = target;
+    carried_.end_at(carried_.end() + 1);
   }
 
   const StripSums to_;
   const bool wants_all_;
+  Appended<std::uint32_t>& carried_;
 };
 
 }  // namespace myelin::engine

@@ -31,9 +31,25 @@ class SpikeLists {
     layers_.front()[neuron].words[0] = std::bit_cast<std::uint64_t>(trace);
   }
 
+  double trace(std::size_t neuron) const { return std::bit_cast<double>(layers_.front()[neuron].words[0]); }
   std::int64_t time_of(Tick tick) const { return tick - base_; }
   std::size_t layers() const { return layers_.size(); }
   const Block* layer(std::size_t index) const { return layers_[index].data(); }
+  // Calls visit(time) for a neuron's spikes after a time, newest first. Says whether the list has them all.
+  template <class Visit>
+  [[gnu::always_inline]] bool for_each_after(std::size_t neuron, std::int64_t after,
+                                             const Visit& visit) const {
+    for (std::size_t index = 1; index < 2 * layers(); ++index) {
+      std::uint64_t word = layer(index / 2)[neuron].words[index % 2];
+#pragma GCC unroll 4
+      for (int place = 0; place < 4; ++place, word >>= 16U) {
+        const std::int64_t time = static_cast<std::uint16_t>(word);
+        if (time <= after) return true;
+        visit(time);
+      }
+    }
+    return layers() < kMostLayers;
+  }
 
  private:
   void move_base();

@@ -9,6 +9,7 @@ namespace myelin::engine {
 namespace {
 
 constexpr Tick kLongestPeriod = 1024;
+constexpr std::size_t kFewSynapses = 2;  // which the plain loop takes sooner than a vector does
 constexpr double kLeastSoftness = 0.01;
 
 double power(double share, double exponent) {
@@ -18,8 +19,14 @@ double power(double share, double exponent) {
 
 // The longer the period, the fewer rows are settled. This one leaves the codes 7 octaves to spare.
 Settling settling_of(const RuleContext& context) {
-  return {lifetime_of_trace(context),
-          std::min<Tick>(std::ceil(16 * context.plasticity.tau_plus), kLongestPeriod)};
+  const Plasticity& spec = context.plasticity;
+  const Tick faded = std::ceil(16 * spec.tau_plus);
+  // What is left of a trace then is not worth a second visit, if soft bounds forget it. It could add so much,
+  // were both cells to fire in every step.
+  const double most_left = spec.a_plus * spec.tau_plus * spec.tau_plus * exp(-16.0);
+  const bool forgets = context.numerics >= 3 && spec.mu_plus == 1 && spec.mu_minus == 1 && spec.a_plus > 0 &&
+                       spec.a_minus > 0 && spec.pre_offset == 0 && most_left < 1e-5;
+  return {forgets ? faded : lifetime_of_trace(context), std::min(faded, kLongestPeriod)};
 }
 
 bool suits_a_kernel(const RuleContext& context, const Pairing& pairing) {
@@ -51,6 +58,10 @@ class Stdp final : public PlasticityRule {
         least_(context.synapses.least),
         full_(context.synapses.full),
         pairing_(context, settling.period) {
+    if (context.numerics >= 3 && spec_.mu_plus == 0 && spec_.mu_minus == 0 && pairing_.lists() != nullptr) {
+      decays_.resize(settling.period + 2 * pairing_.lead(context.projection.max_delay) + 2);
+      for (Tick age = 1; age < std::ssize(decays_); ++age) decays_[age].first = pairing_.plus()(age);
+    }
     if (suits_a_kernel(context, pairing_))
       codes_.emplace(context, pairing_, settling.period,
                      suits_exponential_codes(context, pairing_, settling.period));
@@ -72,8 +83,16 @@ class Stdp final : public PlasticityRule {
   void prefetch(NeuronRange slots) const override { pairing_.prefetch_lists(slots); }
   void prefetch_target(std::uint32_t slot) const override { pairing_.prefetch_list(slot); }
 
-  bool has_kernel() const override { return codes_.has_value(); }
+  bool has_kernel() const override { return codes_.has_value() || !decays_.empty(); }
   void fill_in(std::span<const DueRow> rows, BulkTerms& terms) override {
+    if (!decays_.empty()) {
+      summed_rows_.clear();
+      for (const DueRow& due : rows)
+        summed_rows_.push_back(pairing_.summed_row(due.stretch, spec_.a_plus * full_, spec_.a_minus * full_));
+      terms.rule =
+          SummedStdpTerms{{&pairing_, summed_rows_.data(), decays_.data()}, spec_.pre_offset * full_};
+      return;
+    }
     const SpikeCodes& codes = codes_.value();
     if (!codes.are_exponential()) {
       terms.rule = StdpTerms{codes.fill_in(rows, terms), static_cast<float>(spec_.mu_plus),
@@ -99,7 +118,8 @@ class Stdp final : public PlasticityRule {
   }
 
   void change(const Stretch& stretch, const SynapseValues& values) const override {
-    const ExactKernels* kernels = exact_kernels_for(pairing_, stretch);
+    const ExactKernels* kernels =
+        values.slots.size() > kFewSynapses ? exact_kernels_for(pairing_, stretch) : nullptr;
     std::size_t index = kernels == nullptr ? 0 : kernels->stdp(spec_, synapses_, pairing_, stretch, values);
     for (const std::uint32_t slot : values.slots.subspan(index)) pairing_.prefetch(slot);
     for (double& weight : values.weights.subspan(index)) {
@@ -124,6 +144,9 @@ class Stdp final : public PlasticityRule {
   const double full_;
   Pairing pairing_;
   std::optional<SpikeCodes> codes_;
+  // Instead, if pairs only add up.
+  std::vector<DoublePair> decays_;
+  std::vector<SummedRow> summed_rows_;
 };
 
 }  // namespace

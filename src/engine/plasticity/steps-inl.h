@@ -17,12 +17,13 @@ namespace myelin::engine::HWY_NAMESPACE {
 
 // RowTerms, in every lane.
 struct RowLanes {
+  bool has_limits;
   Floats scale;
   Words limits;
   Floats depression;
 };
 
-struct SynapseLanes {
+struct StepLanes {
   Words targets;           // counting from the strip's first
   const Columns& records;  // theirs, if the rule has any
   Words weights;
@@ -49,7 +50,7 @@ class Bounds {
 };
 
 struct ScalingKernel {
-  HWY_INLINE Steps operator()(const RowLanes& row, const SynapseLanes& lanes) const {
+  HWY_INLINE Steps operator()(const RowLanes& row, const StepLanes& lanes) const {
     return {as_floats(lanes.weights) * (row.scale - splat(1)), hn::FirstN(kFloat, 0)};
   }
 };
@@ -59,7 +60,8 @@ struct CodedKernel {
   CodedTerms terms;
   Bounds bounds;
 
-  HWY_INLINE Steps operator()(const RowLanes& row, const SynapseLanes& lanes) const {
+  // It is in two halves, for two loops, since the processor cannot overlap such long chains.
+  HWY_INLINE Steps shares_of(const RowLanes& row, const Columns& records) const {
     const auto newer = [](Words two) MYELIN_INLINE {
       return hn::ShiftLeft<kCodeShift>(two) & splat_word(UINT16_MAX << kCodeShift);
     };
@@ -72,18 +74,20 @@ struct CodedKernel {
       return hn::IfThenElseZero(below(spike, row.limits), floats_in(spike) * row.scale);
     };
     const auto of_two = [&](Words two) MYELIN_INLINE { return both(share(newer(two)), share(older(two))); };
-    const auto [trace, newest, middle, oldest] = lanes.records;
+    const auto [trace, newest, middle, oldest] = records;
     Mask unknown = below(newer(newest), splat_word(terms.too_new));
-    Floats shares = both(of_two(newest), of_two(middle));
-    if (HWY_UNLIKELY(!hn::AllFalse(kFloat, below(newer(oldest), row.limits)))) {
+    Floats shares = row.has_limits ? both(of_two(newest), of_two(middle)) : splat(0);
+    if (HWY_UNLIKELY(row.has_limits && !hn::AllFalse(kFloat, below(newer(oldest), row.limits)))) {
       unknown = hn::Or(unknown, below(older(oldest), row.limits));
       shares = both(shares, of_two(oldest));
     }
-    const Floats room = bounds.room(lanes.weights);
+    return {shares, unknown};
+  }
+  HWY_INLINE Floats step_of(Floats shares, Floats depression, Words weights) const {
+    const Floats room = bounds.room(weights);
     const Floats gain = kSoft ? shares * room : hn::Min(shares * bounds.full(), room);
-    const Floats loss = floats_in(trace) * row.depression *
-                        (terms.soft_minus ? bounds.height(lanes.weights) + gain : bounds.full());
-    return {gain - hn::Min(loss, bounds.full()), unknown};
+    const Floats loss = depression * (terms.soft_minus ? bounds.height(weights) + gain : bounds.full());
+    return gain - hn::Min(loss, bounds.full());
   }
 };
 
@@ -173,7 +177,7 @@ struct StdpKernel {
   StdpTerms terms;
   const BulkJob& job;
 
-  HWY_INLINE Steps operator()(const RowLanes& row, const SynapseLanes& synapses) const {
+  HWY_INLINE Steps operator()(const RowLanes& row, const StepLanes& synapses) const {
     const Bounds bounds(job.synapses);
     const TimedPairs pairs(terms.pairs, row, synapses.records);
     const Floats full = bounds.full();
@@ -199,7 +203,7 @@ struct DopamineKernel {
   DopamineTerms terms;
   const BulkJob& job;
 
-  HWY_INLINE Steps operator()(const RowLanes& row, SynapseLanes& synapses) const {
+  HWY_INLINE Steps operator()(const RowLanes& row, StepLanes& synapses) const {
     const Bounds bounds(job.synapses);
     const TimedPairs pairs(terms.pairs, row, synapses.records);
     const Words channels = channels_of(synapses.targets + splat_word(job.slots.first), terms.channels);
@@ -242,11 +246,85 @@ struct TeacherKernel {
   TeacherTerms terms;
   std::uint32_t first_slot;
 
-  HWY_INLINE Steps operator()(const RowLanes& row, const SynapseLanes& lanes) const {
+  HWY_INLINE Steps operator()(const RowLanes& row, const StepLanes& lanes) const {
     const Words channels = channels_of(lanes.targets + splat_word(first_slot), terms.channels);
     const Words later = hn::GatherIndex(kWord, terms.last_lessons, hn::BitCast(kInt, channels)) - row.limits;
     return {row.scale, hn::AndNot(below(splat_word(terms.longest), later), below(splat_word(0), later))};
   }
+};
+
+// The stages of Blocks for one of those rules.
+template <class Rule>
+class InFloats {
+ public:
+  // A teacher leaves too many for a branch to pay.
+  static constexpr bool kLeavesMany = std::is_same_v<Rule, TeacherKernel>;
+  static constexpr bool kHasRecords = !std::is_same_v<Rule, ScalingKernel> && !kLeavesMany;
+  struct Held {
+    Floats step;  // or, from a coded rule, the pairs' shares and the input's
+    Floats depression;
+    Words written;  // eligibilities
+    Mask unknown;
+  };
+
+  HWY_INLINE InFloats(const Rule& rule, const BulkJob& job)
+      : rule_(rule),
+        least_(hn::Set(kInt, job.synapses.least)),
+        full_(hn::Set(kInt, job.synapses.full)),
+        records_(kHasRecords ? job.terms.records + (job.slots.first - job.synapses.slots.first) : nullptr),
+        eligibilities_(reinterpret_cast<std::uint32_t*>(job.synapses.eligibilities.data())),
+        stores_(job.stores) {}
+
+  const void* records() const { return records_; }
+
+  template <bool kUsual>
+  HWY_INLINE void read(const RowTerms& row, const SynapseVector& vector, std::size_t /*later*/,
+                       VectorSlot<Held>& slot) const {
+    Held& held = slot.held;
+    Columns records{};
+    if constexpr (kHasRecords) records = load_records(records_, slot.offsets);
+    const Words before =
+        kHasEligibilities ? load_first(eligibilities_ + vector.place, vector.size) : splat_word(0);
+    StepLanes lanes{hn::Load(kWord, slot.targets), records, hn::Load(kWord, slot.weights), floats_in(before)};
+    const RowLanes terms{row.limits != 0, splat(row.scale), splat_word(row.limits), splat(row.depression)};
+    Steps steps;
+    if constexpr (kIsCoded) {
+      steps = rule_.shares_of(terms, records);
+      held.depression = floats_in(records.first) * terms.depression;
+    } else {
+      steps = rule_(terms, lanes);
+    }
+    const auto [step, unknown] = steps;
+    held.step = step;
+    held.unknown = unknown;
+    if (!kHasEligibilities || !stores_) return;
+    const Mask known = hn::AndNot(unknown, hn::FirstN(kFloat, vector.size));
+    const Words after = hn::BitCast(kWord, lanes.eligibilities);
+    store_first(either(known, after, before), vector.size, eligibilities_ + vector.place);
+    held.written = either(known, after, splat_word(0));
+  }
+  HWY_INLINE void find_pairs(std::span<const SynapseVector> /*block*/, VectorSlot<Held>* /*slots*/) const {}
+  template <bool kUsual>
+  HWY_INLINE ChangedLanes change(const SynapseLanes& synapses, const Held& held, Words& checksum) const {
+    if (kHasEligibilities && stores_) checksum += held.written * (hn::Not(synapses.dither) | splat_word(1));
+    const Floats fraction =
+        as_floats(hn::ShiftRight<32 - kDitherBits>(synapses.dither)) * splat(1.0F / (1U << kDitherBits));
+    Floats step = held.step;
+    if constexpr (kIsCoded) step = rule_.step_of(step, held.depression, synapses.weights);
+    const Ints moved = hn::BitCast(kInt, synapses.weights + truncated(hn::Floor(step + fraction)));
+    return {hn::BitCast(kWord, hn::Min(hn::Max(moved, least_), full_)), held.unknown};
+  }
+
+ private:
+  static constexpr bool kIsCoded = requires { &Rule::step_of; };
+  static constexpr bool kHasEligibilities = std::is_same_v<Rule, DopamineKernel>;
+
+  Rule rule_;
+  Ints least_;
+  Ints full_;
+  const TargetRecord* records_;
+  std::uint32_t* eligibilities_;
+  bool stores_;
 };
 
 }  // namespace myelin::engine::HWY_NAMESPACE

@@ -10,7 +10,10 @@ void VisitPlan::make(Tick of, const Visits& visits, const PlasticSynapses& synap
   const auto is_irregular = [](const DueRow& due) {
     return due.stretch.repeats > 0 || due.stretch.overtaken_by > 0;
   };
-  irregular = spiking - std::ranges::partition(rows, is_irregular).size();
+  const auto regular = std::ranges::partition(rows, is_irregular);
+  irregular = spiking - regular.size();
+  // A kernel can then foresee which rows have no pairs to look for.
+  std::ranges::partition(regular, [](const DueRow& due) { return due.stretch.from < due.stretch.to; });
   visits.list(of, false, rows);
   terms.rows.clear();
   for (const auto& [row, stretch] : rows) terms.rows.push_back({row, dither_seed(row, stretch.to)});

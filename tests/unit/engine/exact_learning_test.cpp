@@ -1,5 +1,7 @@
 // The rules that are computed in double precision, from cells that hardly fire to those that never stop.
+#include <set>
 #include "base/hash.h"
+
 #include "unit/engine/learning_rig.h"
 
 namespace myelin::learning_rig {
@@ -107,6 +109,18 @@ TEST_P(AtAllRates, KeepsTheBitsOfEarlierNumerics) {
   EXPECT_EQ(digest, GetParam().pinned) << fmt::format("{} gives {:#018x}", GetParam().name, digest);
 }
 
+TEST_P(AtAllRates, HasTheSameBitsOnEveryInstructionSet) {
+  const Model model = models()[0];
+  std::set<Digest> digests;
+  for (const char* instruction_set : {"avx512-vaes", "avx2", "sse4", "scalar"}) {
+    engine::limit_instruction_set(instruction_set);
+    Recording recording(model, {first_tick_of(model)});
+    for (int tick = 0; tick < 1000; ++tick) recording.step();
+    digests.insert(hash(recording.run.engine(1)->save({}), 0));
+  }
+  EXPECT_EQ(digests.size(), 1U);
+}
+
 TEST_P(AtAllRates, CountsEachEventOnce) {
   const auto events_under = [](const std::string& rule) {
     const Model model = at_all_rates(rule, "step = 0.1\n", "");
@@ -123,6 +137,25 @@ TEST_P(AtAllRates, CountsEachEventOnce) {
 
 INSTANTIATE_TEST_SUITE_P(Learning, AtAllRates, testing::ValuesIn(kExactCases),
                          [](const auto& test) { return test.param.name; });
+
+// With fewer synapses for each channel, no kernel would sum their pairs.
+TEST(DopamineInChannels, KeepsToTheReferenceWithManySynapses) {
+  for (const char* delay_is : {"axonal", "dendritic"}) {
+    const Model model =
+        seeded(module("a") + population("in", 200, "SpikeSourcePoisson", "rate = 5") +
+               population("third", 4, "SpikeSourcePoisson", "rate = 10") + module("b") +
+               population("t", 1000, "IF_curr_exp", "i_offset = {uniform = [0.7, 0.9]}") +
+               projection("a.in", "b.t", "'all_to_all'", 5e-4, "{uniform = [1, 3]}") +
+               learns(fmt::format(
+                   "rule = 'dopamine', w_max = 1e-3, A_plus = 1e-4, A_minus = 1e-4, b = 0.01, tau_n = 50, "
+                   "delay_is = '{}', modulator = {{from = 'a.third', delay = 1, channels = 4}}",
+                   delay_is)));
+    Recording recording(model);
+    while (recording.run.tick() < 1200) recording.step();
+    EXPECT_LT(recording.worst_error(97), 1e-6);
+    EXPECT_GT(recording.moved, 500U);
+  }
+}
 
 // So many delays leave so few synapses in a row that a strip spans more targets than two bytes can count.
 TEST(FarTargets, LearnLikeAnyOthers) {
