@@ -91,6 +91,7 @@ void ModuleEngine::relearn(const Intake& intake, std::span<const NeuronId> fired
     for (std::size_t pieces = learning_.open(present_step(), taken, threads, false); pieces > 0;
          pieces = learning_.proceed())
       parallel.for_each(pieces, [this](std::size_t piece) { learning_.work(piece); });
+    learning_.close(layout_.own_slots(), fired_by_step_[step_]);
     close_step(present_step(), fired_by_step_[step_]);
   }
   events_ = 0;
@@ -201,6 +202,7 @@ void ModuleEngine::advance(Tick tick, Slice& slice, NeuronRange together, Worksp
     advance_band(tick, slice, band, workspace, harvest.fired);
   }
   interventions_.silence(tick, harvest.fired);
+  learning_.close(slice.slots, harvest.fired);
 }
 
 void ModuleEngine::advance_round(Slice& slice) {
@@ -228,6 +230,7 @@ void ModuleEngine::advance_round(Slice& slice) {
         advance_band(step, slice, band, workspace, fired);
       }
       interventions_.silence(tick, fired);
+      learning_.close(slots, fired);
       for (const NeuronId neuron : fired) harvest.fired.push_back(spike_of(neuron, within, steps_));
     }
   };
@@ -301,7 +304,7 @@ void ModuleEngine::deal_by_step(std::span<const NeuronId> spikes) {
 
 void ModuleEngine::close_step(Step step, const std::vector<NeuronId>& fired) {
   histories_.back().put(step, fired);
-  events_ += delivery_.shared_events(step) + learning_.close(step);
+  events_ += delivery_.shared_events(step) + learning_.close();
 }
 
 void ModuleEngine::close_round() {

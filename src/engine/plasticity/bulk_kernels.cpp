@@ -150,8 +150,8 @@ class Blocks {
         hn::StoreU(kept, kWord, wide + vector.place);
       } else {
         HWY_LIKELY(wide != nullptr)
-            ? store_first(kept, vector.size, wide + vector.place)
-            : store_first(kept, vector.size, &job.synapses.narrow_weights[vector.place]);
+        ? store_first(kept, vector.size, wide + vector.place)
+        : store_first(kept, vector.size, &job.synapses.narrow_weights[vector.place]);
       }
     }
     total = checksum;
@@ -233,9 +233,9 @@ std::uint32_t visit_all(const BulkJob& job) {
 }
 
 void age_all(std::span<TargetRecord> records, std::uint16_t more) {
-  const hn::CappedTag<std::uint16_t, 2 * kLanes> tag;
-  std::array<std::uint16_t, 2 * kLanes> added;
-  for (std::size_t lane = 0; lane < added.size(); ++lane) added[lane] = lane % 8 < 2 ? 0 : more;
+  const hn::CappedTag<std::uint16_t, 8> tag;
+  std::array<std::uint16_t, 8> added;
+  for (std::size_t lane = 0; lane < added.size(); ++lane) added[lane] = lane < 2 ? 0 : more;
   auto* const halves = reinterpret_cast<std::uint16_t*>(records.data());
   for (std::size_t at = 0; at < 8 * records.size(); at += hn::MaxLanes(tag))
     hn::Store(hn::SaturatedAdd(hn::Load(tag, halves + at), hn::LoadU(tag, &added[at % added.size()])), tag,

@@ -137,8 +137,9 @@ std::size_t Learning::proceed() {
     for (const PartialSums* part : piece.sums) done.sums[part->channel].push_back(part);
     tally_.add(piece.tally);
   }
-  if (pass_ == Pass::kPreview) return 0;
-  return begin(std::exchange(amends_, false) ? Pass::kAmending : Pass::kPreview);
+  if (pass_ != Pass::kPreview) return begin(std::exchange(amends_, false) ? Pass::kAmending : Pass::kPreview);
+  for (PlasticProjection& projection : projections_) projection.end_visits(tick_);
+  return 0;
 }
 
 void Learning::deliver(Tick lag, NeuronRange slots, SumSpace& space, CellState& state) const {
@@ -153,9 +154,12 @@ void Learning::deliver(Tick lag, NeuronRange slots, SumSpace& space, CellState& 
   }
 }
 
-std::uint64_t Learning::close(Tick tick) {
+void Learning::close(NeuronRange slots, std::span<const NeuronId> fired) {
+  for (PlasticProjection& projection : projections_) projection.close(tick_, slots, fired);
+}
+
+std::uint64_t Learning::close() {
   if (empty()) return 0;
-  for (PlasticProjection& projection : projections_) projection.close(tick);
   written_ =
       hash({reinterpret_cast<const std::uint8_t*>(&tally_.checksum), sizeof tally_.checksum}, written_);
   return tally_.events;

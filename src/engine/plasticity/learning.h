@@ -31,8 +31,11 @@ class Learning {
   std::size_t proceed();
   // Then this adds the input that was taken in `lag` ticks ago to some slots of one band.
   void deliver(Tick lag, NeuronRange slots, SumSpace& space, CellState& state) const;
-  // Once the tick's own spikes are in their history. Returns its synaptic events.
-  std::uint64_t close(Tick tick);
+  // For all own slots as they finish the tick, on any threads. `fired` ascends, and has at least their
+  // spikes.
+  void close(NeuronRange slots, std::span<const NeuronId> fired);
+  // Once all have. Returns the tick's synaptic events.
+  std::uint64_t close();
 
   // The rest is for between ticks.
   void for_each_synapse(std::uint32_t projection, NeuronRange sources, Tick tick,

@@ -44,24 +44,31 @@ void Pairing::set_trace(std::size_t index, double trace) {
   if (lists_) lists_->set_trace(index, trace);
 }
 
-void Pairing::remember(Tick tick) {
-  const std::span<const std::uint32_t> fired = feed_.fired(tick);
-  for (const std::uint32_t target : fired) spikes_.prefetch(first_own_ + target);
+void Pairing::remember(Tick tick, std::span<const std::uint32_t> fired) {
+  for (const std::uint32_t target : fired) {
+    spikes_.prefetch(first_own_ + target);
+    if (records_.size() > 0) prefetch_to_write(&records_[first_own_ + target]);
+  }
   for (const std::uint32_t target : fired) spikes_.add(first_own_ + target, tick);
   if (lists_) lists_->add(first_own_, fired, tick);
 }
 
-void Pairing::close(Tick tick) {
-  remember(tick);
+void Pairing::end_visits(Tick tick) {
+  if (lists_) lists_->prepare_for(tick);
   trace_before(tick - longest_shift_);
+}
+
+void Pairing::close(const Closing& some) {
+  remember(some.tick, feed_.fired(some.tick, some));
   if (untraced_ <= 0) return;
   if (untraced_ == origin_) {
     const double share = precision_.rounded(minus_(epoch_));
-    for (std::size_t index = 0; index < slots_.size(); ++index) set_trace(index, trace(index) * share);
+    for (std::size_t index = first_own_ + some.targets.first; index < first_own_ + some.targets.last; ++index)
+      set_trace(index, trace(index) * share);
   }
   const Tick fired = untraced_ - 1;
   const double rise = precision_.rounded(fired < origin_ ? minus_(1) : 1 / minus_(fired - origin_));
-  const std::span<const std::uint32_t> targets = feed_.fired(fired);
+  const std::span<const std::uint32_t> targets = feed_.fired(fired, some);
   for (const std::uint32_t target : targets) {
     const std::size_t index = first_own_ + target;
     prefetch_to_write(&traces_[index * precision_.width()]);
@@ -101,7 +108,10 @@ void Pairing::load(Bytes saved, Tick tick) {
   for (std::size_t index = 0; index < slots_.size(); ++index) set_trace(index, trace(index));
   trace_before(tick - 1 - longest_shift_);
   spikes_.clear();
-  for (Tick past = tick - depth_; past < tick; ++past) remember(past);
+  for (Tick past = tick - depth_; past < tick; ++past) {
+    if (lists_) lists_->prepare_for(past);
+    remember(past, feed_.fired(past));
+  }
 }
 
 }  // namespace myelin::engine

@@ -17,7 +17,8 @@ class Pairing {
   Pairing(const RuleContext& context, Tick period);
 
   // As in PlasticityRule.
-  void close(Tick tick);
+  void end_visits(Tick tick);
+  void close(const Closing& some);
   double fire(Tick age, double& trace) const { return std::exchange(trace, trace * plus_(age) + 1); }
   const Bytes& save() const { return traces_; }
   void load(Bytes saved, Tick tick);
@@ -78,7 +79,7 @@ class Pairing {
       return spikes_.for_each(index, from, to, visit);
     while (count > 0 && times[--count] <= lists_->time_of(to)) visit(times[count] - lists_->time_of(0));
   }
-  void remember(Tick tick);
+  void remember(Tick tick, std::span<const std::uint32_t> fired);
   void trace_before(Tick tick);
   double trace(std::size_t index) const { return precision_.at(traces_, index); }
   void set_trace(std::size_t index, double trace);

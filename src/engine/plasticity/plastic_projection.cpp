@@ -255,6 +255,12 @@ std::uint32_t PlasticProjection::visit_exactly(std::uint32_t strip, NeuronRange 
   return checksum;
 }
 
+void PlasticProjection::close(Tick tick, NeuronRange slots, std::span<const NeuronId> fired) {
+  const NeuronRange own = overlap(slots, synapses_.own_slots);
+  const std::uint32_t first = synapses_.own_slots.first;
+  if (!is_empty(own)) rule_->close({tick, {own.first - first, own.last - first}, fired});
+}
+
 void PlasticProjection::follow(const Stretch& stretch, const SynapseValues& values, Scratch& scratch,
                                const auto& at_spike) const {
   SynapseValues changing = values;

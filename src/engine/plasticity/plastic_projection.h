@@ -61,7 +61,9 @@ class PlasticProjection {
   void warm(std::uint32_t strip, std::uint32_t rows) const;
   // For every part of the rows in every strip, on any threads. `sums` are needed if it sends().
   Tally visit(std::uint32_t strip, NeuronRange rows, const StripSums* sums);
-  void close(Tick tick) { rule_->close(tick); }
+  void end_visits(Tick tick) { rule_->end_visits(tick); }
+  // As in Learning.
+  void close(Tick tick, NeuronRange slots, std::span<const NeuronId> fired);
 
   // Between ticks.
   void append_synapses(NeuronId source, Tick tick, std::vector<Synapse>& synapses) const;

@@ -81,9 +81,11 @@ class PlasticityRule {
   explicit PlasticityRule(Settling schedule) : settling(schedule) {}
   virtual ~PlasticityRule() = default;
 
-  // Before the rows of a tick are visited, and once its own spikes are in their history.
+  // Before the rows of a tick are visited, and after.
   virtual void open(Tick /*tick*/, const Intake& /*intake*/) {}
-  virtual void close(Tick /*tick*/) {}
+  virtual void end_visits(Tick /*tick*/) {}
+  // Then once for each target, on any threads.
+  virtual void close(const Closing& /*some*/) {}
 
   // A source's spike, which its first row takes in at `tick`, `age` ticks after the last. `trace` is the
   // source's own, and 0 once its lifetime is over. Returns what the spike's stretches get.

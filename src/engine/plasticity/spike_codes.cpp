@@ -72,10 +72,8 @@ void SpikeCodes::set_value(Tick tick) {
       std::ldexp(exp(-fraction * std::numbers::ln2), static_cast<int>(base_ - whole) - 126);
 }
 
-void SpikeCodes::record(Tick tick) {
-  set_value(tick);
+void SpikeCodes::record(Tick tick, std::span<const std::uint32_t> fired) {
   const std::uint16_t newest = code(tick);
-  const std::span<const std::uint32_t> fired = feed_.fired(tick);
   for (const std::uint32_t target : fired) prefetch_to_write(&records_[first_own_ + target]);
   for (const std::uint32_t target : fired) {
     auto& spikes = records_[first_own_ + target].spikes;
@@ -83,13 +81,15 @@ void SpikeCodes::record(Tick tick) {
   }
 }
 
-void SpikeCodes::close(Tick tick) {
+void SpikeCodes::end_visits(Tick tick) {
   const __int128_t before = std::exchange(base_, base_at(newest_ = tick - lag_));
-  if (base_ != before) {
-    age_codes(records_, static_cast<int>(base_ - before) * (exponential_ ? kCodesInOctave : 1));
-    for (Tick past = newest_ - span_; past < newest_; ++past) set_value(past);
-  }
-  record(newest_);
+  ageing_ = static_cast<int>(base_ - before) * (exponential_ ? kCodesInOctave : 1);
+  for (Tick past = newest_ - (ageing_ > 0 ? span_ : 0); past <= newest_; ++past) set_value(past);
+}
+
+void SpikeCodes::close(const Closing& some) {
+  if (ageing_ > 0) age_codes(records_.subspan(first_own_ + some.targets.first, some.targets.size()), ageing_);
+  record(newest_, feed_.fired(newest_, some));
 }
 
 PairTerms SpikeCodes::fill_in(std::span<const DueRow> rows, BulkTerms& terms) const {
@@ -109,7 +109,10 @@ void SpikeCodes::restore(Tick tick) {
   newest_ = tick - lag_ - 1;
   base_ = base_at(newest_);
   age_codes(records_, UINT16_MAX);
-  for (Tick past = newest_ - span_; past <= newest_; ++past) record(past);
+  for (Tick past = newest_ - span_; past <= newest_; ++past) {
+    set_value(past);
+    record(past, feed_.fired(past));
+  }
 }
 
 }  // namespace myelin::engine

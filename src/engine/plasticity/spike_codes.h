@@ -16,7 +16,9 @@ class SpikeCodes {
   static bool can_be_exponential(const RuleContext& context, const Pairing& pairing, Tick period);
   SpikeCodes(const RuleContext& context, Pairing& pairing, Tick period, bool exponential);
 
-  void close(Tick tick);
+  // As in PlasticityRule.
+  void end_visits(Tick tick);
+  void close(const Closing& some);
   // Once the histories are loaded.
   void restore(Tick tick);
 
@@ -33,7 +35,7 @@ class SpikeCodes {
   __int128_t position_of(Tick tick) const;
   __int128_t base_at(Tick tick) const;
   void set_value(Tick tick);
-  void record(Tick tick);
+  void record(Tick tick, std::span<const std::uint32_t> fired);
 
   const Plasticity& spec_;
   const Pairing& pairing_;
@@ -48,7 +50,8 @@ class SpikeCodes {
   const int leap_;
   SpikeFeed feed_;
   Tick newest_ = 0;
-  __int128_t base_ = 0;  // the position that codes count back from
+  __int128_t base_ = 0;       // the position that codes count back from
+  std::uint16_t ageing_ = 0;  // what the tick that is closing adds to all codes
   std::vector<double> values_;
 };
 

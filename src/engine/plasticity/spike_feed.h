@@ -4,6 +4,13 @@
 
 namespace myelin::engine {
 
+// Some of a projection's own targets, which have just gone through a tick.
+struct Closing {
+  Tick tick;
+  NeuronRange targets;              // counting from the first own one
+  std::span<const NeuronId> fired;  // the module's spikes, of these at least
+};
+
 // A group's spikes, from the histories of the parts that hold it.
 class SpikeFeed {
  public:
@@ -16,20 +23,36 @@ class SpikeFeed {
   // In order, once for each spike, and counting within the group. It lasts until the next call.
   std::span<const std::uint32_t> fired(Tick tick) {
     members_.clear();
-    if (tick < 0) return members_;
-    for (const InputChannels::Origin& origin : origins_) {
-      const std::vector<NeuronId>& spikes = origin.history->at(tick);
-      for (std::uint32_t before = 0; const NeuronRange& range : group_.ranges) {
-        auto spike = std::ranges::lower_bound(spikes, range.first);
-        for (; spike != spikes.end() && *spike < range.last; ++spike)
-          members_.push_back(before + (*spike - range.first));
-        before += range.size();
-      }
-    }
+    append_past(tick, {0, group_.size()}, members_);
     return members_;
+  }
+  // The same for some members, whose last tick is not in the histories yet. It lasts until the thread's next
+  // call.
+  std::span<const std::uint32_t> fired(Tick tick, const Closing& closing) const {
+    thread_local std::vector<std::uint32_t> members;
+    members.clear();
+    tick == closing.tick ? append(closing.fired, closing.targets, members)
+                         : append_past(tick, closing.targets, members);
+    return members;
   }
 
  private:
+  void append_past(Tick tick, NeuronRange wanted, std::vector<std::uint32_t>& members) const {
+    if (tick < 0) return;
+    for (const InputChannels::Origin& origin : origins_) append(origin.history->at(tick), wanted, members);
+  }
+  void append(std::span<const NeuronId> spikes, NeuronRange wanted,
+              std::vector<std::uint32_t>& members) const {
+    for (std::uint32_t before = 0; const NeuronRange& range : group_.ranges) {
+      const NeuronRange some = overlap(wanted, {before, before + range.size()});
+      const std::uint32_t shift = range.first - before;
+      before += range.size();
+      if (is_empty(some)) continue;
+      for (const NeuronId spike : spikes_among(spikes, {some.first + shift, some.last + shift}))
+        members.push_back(spike - shift);
+    }
+  }
+
   Group group_;
   std::vector<InputChannels::Origin> origins_;
   std::vector<std::uint32_t> members_;

@@ -39,16 +39,22 @@ void SpikeLists::move_base() {
   }
 }
 
-void SpikeLists::add(std::uint32_t first, std::span<const std::uint32_t> fired, Tick tick) {
+void SpikeLists::prepare_for(Tick tick) {
   if (time_of(tick) > UINT16_MAX) move_base();
+  if (!one_is_full_ || layers_.size() == kMostLayers) return;
+  one_is_full_ = false;
+  layers_.emplace_back(layers_.front().size());
+}
+
+void SpikeLists::add(std::uint32_t first, std::span<const std::uint32_t> fired, Tick tick) {
   const auto forgotten = static_cast<std::uint64_t>(std::max<Tick>(time_of(tick - depth_ - 1), 0));
   for (const std::uint32_t neuron : fired) prefetch_to_write(layer(0) + first + neuron);
   for (const std::uint32_t neuron : fired) {
     std::uint64_t time = time_of(tick);
-    for (std::size_t index = 1; time > forgotten && index < 2 * kMostLayers; ++index) {
-      if (index / 2 == layers_.size()) layers_.emplace_back(layers_.front().size());
+    for (std::size_t index = 1; time > forgotten && index < 2 * layers_.size(); ++index) {
       std::uint64_t& word = layers_[index / 2][first + neuron].words[index % 2];
       time = std::exchange(word, word << 16U | time) >> 48U;
+      if (index + 1 == 2 * layers_.size() && word >> 48U > forgotten) one_is_full_ = true;
     }
   }
 }

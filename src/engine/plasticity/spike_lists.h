@@ -2,6 +2,7 @@
 // together. A spike is a 16-bit *time*, which counts ticks from a base. A word has four, and 0 is none.
 #pragma once
 
+#include <atomic>
 #include <bit>
 #include <span>
 #include <vector>
@@ -25,7 +26,9 @@ class SpikeLists {
 
   // The spikes of the `depth` ticks before `tick` may then be added.
   void clear(Tick tick);
-  // For every tick in turn. The neurons count from `first`.
+  // For every tick in turn.
+  void prepare_for(Tick tick);
+  // Then several threads may add different neurons, which count from `first`.
   void add(std::uint32_t first, std::span<const std::uint32_t> fired, Tick tick);
   void set_trace(std::size_t neuron, double trace) {
     layers_.front()[neuron].words[0] = std::bit_cast<std::uint64_t>(trace);
@@ -57,6 +60,7 @@ class SpikeLists {
   Tick depth_;
   Tick base_;
   std::vector<Buffer<Block>> layers_;
+  std::atomic<bool> one_is_full_ = false;  // of the lists
 };
 
 }  // namespace myelin::engine

@@ -67,9 +67,13 @@ class Stdp final : public PlasticityRule {
                      suits_exponential_codes(context, pairing_, settling.period));
   }
 
-  void close(Tick tick) override {
-    pairing_.close(tick);
-    if (codes_) codes_->close(tick);
+  void end_visits(Tick tick) override {
+    pairing_.end_visits(tick);
+    if (codes_) codes_->end_visits(tick);
+  }
+  void close(const Closing& some) override {
+    pairing_.close(some);
+    if (codes_) codes_->close(some);
   }
   double fire(std::uint32_t /*source*/, Tick /*tick*/, Tick age, double& trace) override {
     return pairing_.fire(age, trace);

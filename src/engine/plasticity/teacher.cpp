@@ -99,6 +99,7 @@ class Teacher final : public PlasticityRule {
   void remember_lessons(Tick tick) {
     const std::span<const std::uint32_t> fired = teacher_feed_.fired(tick - teacher_.delay);
     lessons_.add(fired, tick);
+    lists_.prepare_for(tick);
     lists_.add(0, fired, tick);
     for (const std::uint32_t teacher : fired) last_lessons_[teacher / teachers_in_channel_] = tick;
   }
