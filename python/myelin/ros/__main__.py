@@ -43,9 +43,12 @@ def _serve(folder: Path, file: Path, ros_arguments: list[str]) -> None:
         if not run.info.paced:
             raise InputError(f"{folder} is not paced, and a robot needs a run that keeps real time")
         sensors, actuators = read_topics(file, run.info)
-        rclpy.init(
-            args=["myelin", "--ros-args", *ros_arguments], signal_handler_options=SignalHandlerOptions.NO
-        )
+        try:
+            rclpy.init(
+                args=["myelin", "--ros-args", *ros_arguments], signal_handler_options=SignalHandlerOptions.NO
+            )
+        except RuntimeError as error:
+            raise InputError(f"ROS cannot start with these arguments: {error}") from None
         try:
             Bridge(run, sensors, actuators).serve(interrupted)
         finally:

@@ -90,6 +90,9 @@ class _Publisher:
         self._due = -math.inf  # when that is, by time.monotonic()
         self._next_safe = -math.inf
 
+    def has_command(self) -> bool:
+        return math.isfinite(self._due)
+
     def is_late(self) -> bool:
         return time.monotonic() - self._due > self.spec.timeout_s
 
@@ -189,8 +192,8 @@ class Bridge:
         """Publishes the next commands when they are due. False once the run has ended."""
         if (until_origin := self._run.time_until(0)) is None:
             return self._await_clock()
-        self._clock_state = "running"
         tick = math.floor(-1000 * until_origin)  # unlike tick(), it goes on while the last ticks are saved
+        self._clock_state = "ended" if tick > self._run.tick() + _LOOK_PERIOD_TICKS else "running"
         if self._turn > tick + 1:  # an outage has set the clock back
             self._turn = tick
         turns = [each.turn_after(self._turn) for each in self._publishers]
@@ -219,6 +222,8 @@ class Bridge:
     def _state(self) -> str:
         if self._clock_state != "running":
             return self._clock_state
+        if not all(publisher.has_command() for publisher in self._publishers):
+            return "waiting"
         if any(publisher.is_late() for publisher in self._publishers):
             return "late"
         quiet = [each.spec.topic for each in self._subscribers if each.spec.stops_robot and each.is_quiet()]
