@@ -142,7 +142,9 @@ void FailureDetector::watch(NodeId node, const msg::Report& report, Tick due) {
   Slowness::Evidence evidence{.due = due,
                               .usual_service_ms = usual_service_ms_,
                               .usual_round_trip = usual_round_trip_ / kTickLength,
-                              .slowdown = slowdown(node)};
+                              .run_lag = run_lag_,
+                              .awaits_another = awaited_.size() > awaited_.count(node),
+                              .slowdown = slowdown(node) / usual_slowdown_};
   for (const auto& [own, blocks] : report.copies) {
     const NodeId twin = context_.placement.twin(own.module, node);
     if (twin == kNoNode) continue;
@@ -186,12 +188,33 @@ std::string FailureDetector::describe(Slowness::Verdict verdict) const {
 void FailureDetector::compare_service_times() {
   slowdowns_ = gauge_.slowdowns(nodes_.size(), context_.now);
   std::vector<double> times;
+  std::vector<double> slowdowns;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
-    if (up(node) && meter(node).service_ms() > 0) times.push_back(meter(node).service_ms());
+    if (!up(node) || meter(node).service_ms() <= 0) continue;
+    times.push_back(meter(node).service_ms());
+    slowdowns.push_back(slowdown(node));
   }
   std::ranges::sort(times);
-  // Of two nodes, the quicker is the usual one.
-  usual_service_ms_ = times.empty() ? 0 : times[(times.size() - 1) / 2];
+  std::ranges::sort(slowdowns);
+  // Of two nodes, the quicker is the usual one. One alone has only its own past to be measured by.
+  usual_service_ms_ = times.size() < 2 ? 0 : times[(times.size() - 1) / 2];
+  usual_slowdown_ = slowdowns.empty() ? 1 : slowdowns[(slowdowns.size() - 1) / 2];
+}
+
+void FailureDetector::find_what_the_run_awaits() {
+  run_lag_ = 0;
+  awaited_.clear();
+  if (!due_tick()) return;
+  for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
+    Tick least = kMaxTick;
+    for (const Holder& holder : context_.placement.holders[module])
+      least = std::min(least, lag(module, holder.node).value_or(kMaxTick));
+    if (least < kMaxTick) run_lag_ = std::max(run_lag_, least);
+    if (context_.run->options.copies > 1) continue;
+    const NodeId only = context_.placement.holders[module][0].node;
+    const CopyStatus* found = status(module, only);
+    if (found == nullptr || !found->live || !healthy(only) || overdue(only)) awaited_.insert(only);
+  }
 }
 
 void FailureDetector::compare_round_trips() {
@@ -264,6 +287,7 @@ bool FailureDetector::are_too_many(const std::vector<NodeId>& failed) const {
 void FailureDetector::review() {
   compare_service_times();
   compare_round_trips();
+  find_what_the_run_awaits();
   if (due_tick()) find_slow_nodes();
   find_suspects();
   links_.review(*this);
@@ -273,6 +297,7 @@ void FailureDetector::review() {
 void FailureDetector::review_as_noted(const Ledger& ledger) {
   compare_service_times();
   compare_round_trips();
+  find_what_the_run_awaits();
   for (NodeId node = 0; Entry & entry : nodes_) {
     entry.overdue = entry.suspected = false;
     if (!ledger.standing(node++).slow) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "control/broken_links.h"
 #include "control/ledger.h"
 #include "control/service_meter.h"
@@ -125,6 +127,7 @@ class FailureDetector {
   std::string describe(Slowness::Verdict verdict) const;
   void compare_service_times();
   void compare_round_trips();
+  void find_what_the_run_awaits();
   void find_slow_nodes();
   bool is_slow(const Entry& entry) const { return !entry.acquitted && context_.now < entry.slow_until; }
   void count_as_slow(Entry& entry) const;
@@ -137,6 +140,9 @@ class FailureDetector {
   Nanos patient_until_;          // with nodes that have yet to be heard
   double usual_service_ms_ = 0;  // the median of the nodes that compute
   Nanos usual_round_trip_ = 0;
+  double usual_slowdown_ = 1;
+  Tick run_lag_ = 0;
+  std::set<NodeId> awaited_;  // they have some module's only copy, and are in trouble or catching up
   std::vector<Entry> nodes_;
   SpeedGauge gauge_;
   std::vector<double> slowdowns_;

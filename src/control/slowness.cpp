@@ -45,7 +45,7 @@ bool Slowness::slower_than_twin(const Copy& copy, const Evidence& evidence) cons
     return false;
   // Copies then wait for threads on sound nodes too. So it must compute slowly, and too slowly for calm
   // ticks.
-  if (is_late(twin))
+  if (is_late(twin, evidence))
     return evidence.slowdown > kContrastWhileLate && evidence.slowdown * evidence.planned_load > kFullLoad;
   return own.service_ms > kContrast * std::max(twin.service_ms, evidence.usual_service_ms);
 }
@@ -83,15 +83,16 @@ void Slowness::see(const Evidence& evidence) {
     if (!trails_in_saving(copy, evidence))
       charges.saves_until = std::max(charges.saves_until, due + kPatience);
     // So has one whose twin was far behind the clock: it may have blocks and a checkpoint to fetch.
-    if (has_twins_ && copy.twin.status != nullptr && copy.twin.status->live && copy.twin.lag() > kFarBehind)
+    if (has_twins_ && copy.twin.status != nullptr && copy.twin.status->live &&
+        std::max(copy.twin.lag(), evidence.run_lag) > kFarBehind)
       charges.saves_until = std::max(charges.saves_until, due + kLongPatience);
     const bool slow = has_twins_
                           ? slower_than_twin(copy, evidence)
                           : copy.own.status->live && slower_than_before(copy, evidence, elapsed, charges);
     // A late run needs its second sender sooner.
-    const Tick haste = slow && has_twins_ && is_late(copy.twin) ? kLongPatience / kTimeOut : 1;
-    charges.slow_for =
-        std::clamp<Tick>(charges.slow_for + (slow ? haste * elapsed : -(elapsed + 1) / 2), 0, patience_);
+    const Tick haste = slow && has_twins_ && is_late(copy.twin, evidence) ? kLongPatience / kTimeOut : 1;
+    charges.slow_for = std::clamp<Tick>(charges.slow_for + (slow ? haste * elapsed : -(elapsed + 1) / 2), 0,
+                                        evidence.awaits_another ? 0 : patience_);
   }
 }
 

@@ -28,7 +28,9 @@ class Slowness {
     Tick due = 0;                 // now
     double usual_service_ms = 0;  // of the median node
     Tick usual_round_trip = 0;    // likewise, to the leader
-    double slowdown = 1;          // of this node against its twins, over the same ticks
+    Tick run_lag = 0;             // of the latest module's furthest copy
+    bool awaits_another = false;  // the run stands still for a failure elsewhere
+    double slowdown = 1;          // of this node against its twins, over that of the median node
     double planned_load = 0;
   };
   struct Verdict {
@@ -56,7 +58,10 @@ class Slowness {
   };
 
   static bool trails_in_saving(const Copy& copy, const Evidence& evidence);
-  bool is_late(const Sighting& copy) const { return copy.lag() > 2 * allowed_lag_; }
+  // A module that depends on no late one may keep time, though its nodes have no threads to spare.
+  bool is_late(const Sighting& twin, const Evidence& evidence) const {
+    return std::max(twin.lag(), evidence.run_lag) > 2 * allowed_lag_;
+  }
   bool slower_than_twin(const Copy& copy, const Evidence& evidence) const;
   static bool slower_than_before(const Copy& copy, const Evidence& evidence, Tick elapsed, Charges& charges);
 

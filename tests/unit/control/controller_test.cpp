@@ -64,6 +64,49 @@ TEST_F(LateRunWithReservesTest, AReserveSharesTheBurstOfATwinThatIsLeftAloneAndG
   EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
 }
 
+TEST_F(LateRunWithReservesTest, AHelperRelievesALoneTwinWithoutABurstAndStaysWhileItIsNeeded) {
+  work = {0.6, 0.6};
+  set_lag(200);
+  machines[1].slowness = 1.9;
+  EXPECT_THAT(play(200 * kMillisecond), IsEmpty());
+  EXPECT_THAT(play(kSecond), ElementsAre(HasSubstr("helps with")));
+  set_lag(-8);
+  EXPECT_THAT(play(5 * kSecond), IsEmpty());
+  EXPECT_EQ(computing().size(), 5);
+}
+
+TEST_F(LateRunWithReservesTest, AHelperGoesOnceBothHoldersHaveCaughtUpThoughTheRunIsStillLate) {
+  work = {4, 4};
+  set_lag(200);
+  machines[1].slowness = 3;
+  play(300 * kMillisecond);
+  ASSERT_EQ(computing().size(), 5);
+  work = {0.2, 0.2};
+  machines[1].slowness = 1;
+  play(300 * kMillisecond);
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
+}
+
+class PoorSpareTest : public LateRunTest {
+ protected:
+  PoorSpareTest()
+      : LateRunTest([](myelin::Setup& setup) {
+          setup.options.reserves = true;
+          for (NodeSpec& node : setup.nodes) node.conditions = {.round_trip_ms = 3, .tail_ms = 5};
+          setup.nodes[3].conditions = {.round_trip_ms = 30, .tail_ms = 60};
+        }) {}
+};
+
+TEST_F(PoorSpareTest, ItIsNeitherAReserveNorAHelper) {
+  work = {4, 4};
+  set_lag(200);
+  machines[0].slowness = 3;
+  machines[1].memory = -1;
+  EXPECT_THAT(play(500 * kMillisecond), Contains(HasSubstr("n2 helps with")));
+  EXPECT_EQ(computing().count(3), 0);
+  EXPECT_THAT(context.placement.reserves, ::testing::Each(::testing::Pair(::testing::_, 2)));
+}
+
 TEST_F(LateRunWithReservesTest, AHelperThatTurnsSlowGoesThoughTheOverloadLasts) {
   work = {4, 4};
   set_lag(200);

@@ -201,6 +201,13 @@ TEST_F(SlowNodeTest, ABurstAndTheCatchingUpAfterItBlameNobody) {
   EXPECT_THAT(play(10 * kSecond), IsEmpty());
 }
 
+TEST_F(SlowNodeTest, InAnOverloadedRunNobodyIsBlamedForAModuleThatItsTwinComputesOnTime) {
+  paces[2].slow_down();
+  paces[3].slow_down();
+  paces[0].speed = 0.1;
+  EXPECT_THAT(play(5 * kSecond), IsEmpty());
+}
+
 bool saves_late(Slowness& slowness, Tick due, const CopyStatus& own) {
   const CopyStatus twin{.computed = due, .durable = due};
   slowness.see({.copies = {{{&own, due}, {&twin, due}}}, .due = due});
@@ -355,6 +362,18 @@ TEST_F(SlowNodeWithOneCopyTest, OneThatIsFarAheadOfTheOthersIsNotBlamed) {
   play(5 * kSecond);
   paces[0].speed = paces[1].speed = 0.1;
   EXPECT_THAT(play(2 * kSecond), IsEmpty());
+}
+
+TEST_F(SlowNodeWithOneCopyTest, OneThatWaitsForAFailedOneIsNotBlamed) {
+  context.placement.holders[0] = {{1, true}, {0}};
+  paces[2].service_ms = 1;
+  EXPECT_THAT(play(3 * kSecond), IsEmpty());
+}
+
+TEST_F(SlowNodeWithOneCopyTest, TheOnlyOneWithWorkIsMeasuredByItsOwnPast) {
+  paces[2].service_ms = 0;
+  paces[0].slow_down();
+  EXPECT_THAT(play(kSecond), ElementsAre(0));
 }
 
 TEST_F(SlowNodeWithOneCopyTest, NobodyIsBlamedWhenAllAreBusy) {
