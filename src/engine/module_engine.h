@@ -134,6 +134,9 @@ class ModuleEngine final : public Engine {
   // Of the present stage. The two go through their stages side by side.
   std::size_t learning_pieces_ = 0;
   std::size_t delivery_pieces_ = 0;
+  std::size_t first_delivery_pieces_ = 0;  // as it was last opened
+  bool opens_delivery_beside_ = false;     // in the first of learning's pieces
+  unsigned round_threads_ = 1;
   // Of the tick that was opened last.
   std::uint32_t step_ = 0;   // the first of the present round
   std::uint32_t round_ = 1;  // its steps

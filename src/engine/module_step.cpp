@@ -145,13 +145,19 @@ std::size_t ModuleEngine::open_round(const Intake& intake, unsigned threads) {
   if (fresh_input_) fresh_input_->sum(present_step());
   const bool overlaps = opened_ - 1 > tick_;
   learning_pieces_ = learning_.open(present_step(), intake, threads, true);
-  delivery_pieces_ = steps_ == 1 ? delivery_.open(present_step(), threads, overlaps) : 0;
+  // All other threads would wait for it. But pieces that it is likely to have belong among learning's.
+  opens_delivery_beside_ = steps_ == 1 && learning_pieces_ > 0 && first_delivery_pieces_ == 0;
+  if (steps_ == 1 && !opens_delivery_beside_)
+    first_delivery_pieces_ = delivery_.open(present_step(), threads, overlaps);
+  delivery_pieces_ = first_delivery_pieces_;
+  round_threads_ = threads;
   return learning_pieces_ + delivery_pieces_;
 }
 
 std::size_t ModuleEngine::proceed_in_round() {
   if (learning_pieces_ > 0) learning_pieces_ = learning_.proceed();
   if (delivery_pieces_ > 0) delivery_pieces_ = delivery_.proceed();
+  if (std::exchange(opens_delivery_beside_, false)) delivery_pieces_ = first_delivery_pieces_;
   return learning_pieces_ + delivery_pieces_;
 }
 
@@ -168,6 +174,10 @@ std::size_t ModuleEngine::open(const Intake& intake) {
 
 void ModuleEngine::work(std::size_t piece) {
   if (pieces_are_slices_) return advance_round(slices_[piece]);
+  if (opens_delivery_beside_ && piece == 0) {
+    const FloatMode mode;
+    first_delivery_pieces_ = delivery_.open(present_step(), round_threads_, false);
+  }
   // The two kinds are mixed evenly, so that a thread that owns a run of pieces has its share of each.
   const auto learning_before = [all = learning_pieces_ + delivery_pieces_, this](std::size_t index) {
     return (index * learning_pieces_ + all - 1) / all;

@@ -8,6 +8,14 @@
 #include "engine/synapse_lister.h"
 
 namespace myelin::engine {
+namespace {
+
+// Where the pieces of a thread's share begin, in twentieths. The last are short, so threads end together.
+constexpr std::array<std::size_t, 6> kTaper{0, 8, 14, 17, 19, 20};
+constexpr std::size_t kTaperedPieces = kTaper.size() - 1;
+constexpr Cost kPlanningCost = 70;  // for a row
+
+}  // namespace
 
 void Learning::add(const TargetPart& part, std::uint32_t projection, std::span<const Bundle> bundles,
                    LearntState& learnt, Parallel& parallel) {
@@ -57,21 +65,24 @@ std::size_t Learning::open(Tick tick, const Intake& intake, unsigned threads, bo
 std::size_t Learning::begin(Pass pass) {
   pass_ = pass;
   Stage& now = stage();
-  now.cost = 0;
+  now.cost = now.planning = 0;
   now.units.clear();
   for (PlasticProjection& projection : projections_) {
     projection.begin(pass, tick_, sending_);
     now.units.push_back(projection.unit_sent());
+    if (pass == Pass::kLearning) now.planning += kPlanningCost * projection.load_of(0).items;
     for (std::uint32_t strip = 0; strip < projection.synapses().strips; ++strip)
       now.cost += projection.load_of(strip).cost;
   }
   // With several for each thread, a slow one leaves work for the others.
-  now.count =
-      now.cost == 0 ? 0 : std::clamp<Cost>(now.cost / kWorthAPiece, 1, threads_ == 1 ? 1 : 4 * threads_);
+  const Cost most = threads_ == 1 ? 1 : 3 * threads_;
+  now.count = now.cost == 0 ? 0 : std::clamp<Cost>(now.cost / kWorthAPiece, 1, most);
+  now.tapers = threads_ > 1 && now.count == most;
+  if (now.tapers) now.count = kTaperedPieces * threads_;
   while (now.pieces.size() < now.count) now.pieces.emplace_back();
   static std::atomic<std::uint64_t> passes = 0;
   now.number = now.count > 1 ? ++passes : 0;
-  if (now.count > 1) return now.count + (pass == Pass::kLearning ? 1 : 0);
+  if (now.count > 1) return now.count;
   if (now.count == 1) visit(0);
   if (pass == Pass::kLearning) take_spikes();
   return proceed();
@@ -83,10 +94,27 @@ void Learning::take_spikes() {
 
 void Learning::work(std::size_t piece) {
   const FloatMode mode;
-  if (pass_ != Pass::kLearning) return visit(piece);
-  if (piece > 0) return visit(piece - 1);
-  take_spikes();
-  for (PlasticProjection& projection : projections_) projection.plan(tick_);
+  if (pass_ == Pass::kLearning && piece == 0) {
+    take_spikes();
+    for (PlasticProjection& projection : projections_) projection.plan(tick_);
+  }
+  visit(piece);
+}
+
+Portion Learning::portion_of(std::size_t piece) {
+  const Stage& now = stage();
+  const Cost total = now.planning + now.cost;
+  Portion portion(total, piece, now.count);
+  if (now.tapers) {
+    const auto start_of = [&](std::size_t index) {
+      return total * (index / kTaperedPieces * kTaper.back() + kTaper[index % kTaperedPieces]) /
+             (threads_ * kTaper.back());
+    };
+    portion.from = start_of(piece);
+    portion.to = start_of(piece + 1);
+  }
+  portion.take({0, now.planning});
+  return portion;
 }
 
 // A thread goes on with those of its last piece, since further sums would have to be cleared and joined.
@@ -95,30 +123,33 @@ Learning::Piece& Learning::results_for(std::size_t piece) {
   thread_local std::size_t first_piece = 0;
   Piece& own = stage().pieces[piece];
   own.space.begin();
-  own.sums.clear();
   own.tally = {};
-  own.last_strip.reset();
+  own.strips.clear();
   if (stage().count == 1) return own;
   if (std::exchange(last_pass, stage().number) != stage().number) first_piece = piece;
   return stage().pieces[first_piece];
 }
 
 void Learning::visit(std::size_t piece) {
-  auto& [space, sums, tally, last_strip] = results_for(piece);
-  Portion portion(stage().cost, piece, stage().count);
+  auto& [space, tally, strips] = results_for(piece);
+  Portion portion = portion_of(piece);
   Upcoming nothing(nullptr, 0, 0, 0);
   for (std::uint32_t index = 0; PlasticProjection & projection : projections_) {
     const PlasticSynapses& synapses = projection.synapses();
     for (std::uint32_t strip = 0; strip < synapses.strips; ++strip) {
       const NeuronRange rows = portion.take(projection.load_of(strip));
       if (is_empty(rows)) continue;
-      const bool is_new = std::exchange(last_strip, std::pair(index, strip)) != std::pair(index, strip);
-      if (is_new) projection.warm(strip, rows.size());
+      auto begun = std::ranges::find(strips, std::pair(index, strip), &BegunStrip::place);
+      if (begun == strips.end()) {
+        begun = strips.insert(begun, BegunStrip{{index, strip}});
+        projection.warm(strip, rows.size());
+      }
       std::optional<StripSums> to;
       if (projection.sends()) {
         const NeuronRange slots = synapses.slots_of_strip(strip);
-        if (is_new) sums.push_back(&space.open(index, {slots.first / kLanes * kLanes, slots.last}));
-        PartialSums& part = *sums.back();
+        if (begun->sums == nullptr)
+          begun->sums = &space.open(index, {slots.first / kLanes * kLanes, slots.last});
+        PartialSums& part = *begun->sums;
         part.touched = overlap(slots, synapses.own_slots);
         to.emplace(part.sums + slots.first % kLanes, slots.first, part.carries, nothing, part.touched);
       }
@@ -134,7 +165,9 @@ std::size_t Learning::proceed() {
   for (std::vector<const PartialSums*>& sums : done.sums) sums.clear();
   for (std::size_t index = 0; index < done.count; ++index) {
     const Piece& piece = done.pieces[index];
-    for (const PartialSums* part : piece.sums) done.sums[part->channel].push_back(part);
+    for (const auto& [place, part] : piece.strips) {
+      if (part != nullptr) done.sums[place.first].push_back(part);
+    }
     tally_.add(piece.tally);
   }
   if (pass_ != Pass::kPreview) return begin(std::exchange(amends_, false) ? Pass::kAmending : Pass::kPreview);

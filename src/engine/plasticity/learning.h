@@ -49,16 +49,21 @@ class Learning {
 
  private:
   using Pass = PlasticProjection::Pass;
+  struct BegunStrip {
+    std::pair<std::uint32_t, std::uint32_t> place;  // of its projection, and its own
+    PartialSums* sums = nullptr;                    // whose channel is that of the projection
+  };
   struct alignas(64) Piece {
     SumSpace space;
-    std::vector<PartialSums*> sums;  // whose channel is the projection's place here
     Tally tally;
-    std::optional<std::pair<std::uint32_t, std::uint32_t>> last_strip;  // and its projection, first
+    std::vector<BegunStrip> strips;
   };
   struct Stage {
     std::deque<Piece> pieces;
     std::size_t count = 0;
     Cost cost = 0;
+    Cost planning = 0;  // of what the first piece does besides
+    bool tapers = false;
     std::uint64_t number = 0;  // that no other pass in the process has
     // By projection.
     std::vector<std::vector<const PartialSums*>> sums;
@@ -68,6 +73,7 @@ class Learning {
   Stage& stage() { return stages_[static_cast<std::size_t>(pass_)]; }
   std::size_t begin(Pass pass);
   void take_spikes();
+  Portion portion_of(std::size_t piece);
   Piece& results_for(std::size_t piece);
   void visit(std::size_t piece);
 
