@@ -52,14 +52,13 @@ HWY_INLINE std::array<Words, 2> words_of(const Halves& halves) {
 
 #endif
 
-// For each lane, the sum of the 16 bytes at kCount offsets, which lie kWidth apart.
-template <std::size_t kCount>
-HWY_INLINE PairLanes sum_entries(const void* table, const std::uint32_t* offsets) {
+// For each lane, the sum of the 16 bytes at `count` offsets, which lie kWidth apart.
+HWY_INLINE PairLanes sum_entries(const void* table, const std::uint32_t* offsets, std::size_t count = 1) {
 #if HWY_TARGET <= HWY_SSE4
   const auto every_other = [&](std::size_t first) MYELIN_INLINE {
     Doubles sum = hn::BitCast(kDouble, load_quads<2>(table, offsets + first));
 #pragma GCC unroll 4
-    for (std::size_t done = 1; done < kCount; ++done)
+    for (std::size_t done = 1; done < count; ++done)
       sum += hn::BitCast(kDouble, load_quads<2>(table, offsets + first + done * kWidth));
     return sum;
   };
@@ -68,7 +67,7 @@ HWY_INLINE PairLanes sum_entries(const void* table, const std::uint32_t* offsets
   return {hn::InterleaveLower(kDouble, even, odd), hn::InterleaveUpper(kDouble, even, odd)};
 #else
   std::array<std::array<double, kDoubles>, 2> sums;
-  for (std::size_t index = 0; index < kCount * kDoubles * 2; ++index) {
+  for (std::size_t index = 0; index < count * kDoubles * 2; ++index) {
     const std::size_t done = index / (2 * kDoubles);
     const std::size_t lane = index / 2 % kDoubles;
     double value = 0;
@@ -114,20 +113,27 @@ class PairSums {
     std::uint32_t* end = odd.data();
     for (std::size_t index = 0; index < block.size(); ++index)
       end = append_lanes(slots[index].held.odd, index * kWidth, end);
+    const std::span<const std::uint32_t> odd_lanes(odd.data(), end);
+    const bool are_many = 8 * odd_lanes.size() > block.size() * kWidth;
     const SpikeLists& lists = *pairing_.lists();
-    for (const std::uint32_t lane : std::span(odd.data(), lists.layers() > 1 ? end : odd.data()))
+    for (const std::uint32_t lane : odd_lanes.first(lists.layers() > 1 ? odd_lanes.size() : 0))
       __builtin_prefetch(lists.layer(1) + first_target_ + slots[lane / kWidth].targets[lane % kWidth]);
-    for (const DoublePair* table = table_; VectorSlot<Held> & slot : std::span(slots, block.size())) {
+    for (const DoublePair* table = table_;
+         VectorSlot<Held> & slot : std::span(slots, are_many ? 0 : block.size())) {
 #pragma GCC unroll 2
       for (std::size_t at = 0; at < kWidth; at += kDoubles) {
-        const auto [first, second] = sum_entries<kPlainSpikes>(table, slot.held.entries + at);
+        const auto [first, second] = sum_entries(table, slot.held.entries + at, kPlainSpikes);
         hn::Store(first, kDouble, slot.held.sums[0] + at);
         hn::Store(second, kDouble, slot.held.sums[1] + at);
       }
     }
-    for (const std::uint32_t lane : std::span(odd.data(), end)) {
-      VectorSlot<Held>& slot = slots[lane / kWidth];
-      go_through_list(rows_[block[lane / kWidth].visit], slot.targets, lane % kWidth, slot.held);
+    bool are_summed = are_many;
+    for (std::size_t index = 0; are_many && index < block.size(); ++index)
+      are_summed &= sum_lists(rows_[block[index].visit], slots[index]);
+    for (const std::uint32_t lane : odd_lanes) {
+      const SummedRow& row = rows_[block[lane / kWidth].visit];
+      if (row.plain_until != row.to) complete_trace(row, slots[lane / kWidth], lane % kWidth);
+      if (!are_summed) sum_list(row, slots[lane / kWidth], lane % kWidth);
     }
   }
 
@@ -142,7 +148,7 @@ class PairSums {
     Halves times;
 #pragma GCC unroll 2
     for (std::size_t half = 0; half < times.size(); ++half) {
-      const auto [traces, spikes] = sum_entries<1>(lists_, offsets + half * kDoubles);
+      const auto [traces, spikes] = sum_entries(lists_, offsets + half * kDoubles);
       hn::Store(traces * factor, kDouble, held.traces + half * kDoubles);
       times[half] = spikes;
     }
@@ -179,23 +185,66 @@ class PairSums {
   const SummedRow* rows_;
 
  private:
-  HWY_INLINE void go_through_list(const SummedRow& row, const std::uint32_t* targets, std::size_t lane,
-                                  Held& held) const {
-    const SpikeLists& lists = *pairing_.lists();
-    const std::int64_t traced = lists.time_of(pairing_.untraced() - 1);
-    const std::int64_t to_entry = std::int64_t{held.tables[lane]} + row.to_entry;
+  HWY_INLINE void complete_trace(const SummedRow& row, VectorSlot<Held>& slot, std::size_t lane) const {
+    double trace = slot.held.traces[lane];
+    const bool is_whole = pairing_.lists()->for_each_after(first_target_ + slot.targets[lane],
+                                                           row.plain_until, [&](std::int64_t time) {
+                                                             if (time < row.to)
+                                                               trace += pairing_.minus()(row.to - time);
+                                                           });
+    slot.held.traces[lane] = is_whole ? trace : kUnknown;
+  }
+
+  HWY_INLINE void sum_list(const SummedRow& row, VectorSlot<Held>& slot, std::size_t lane) const {
     DoublePair sum;
-    double trace = held.traces[lane];
-    const bool is_whole = lists.for_each_after(
-        first_target_ + targets[lane], std::min<std::int64_t>(row.from, traced), [&](std::int64_t time) {
-          if (time > traced && time < row.to) trace += pairing_.minus()(row.to - time);
-          if (time <= row.from || time > row.to) return;
-          const DoublePair& entry = table_[time + to_entry];
+    const bool is_whole = pairing_.lists()->for_each_after(
+        first_target_ + slot.targets[lane], row.from, [&](std::int64_t time) {
+          if (time > row.to) return;
+          const DoublePair& entry = table_[time + slot.held.tables[lane] + row.to_entry];
           sum = {sum.first + entry.first, sum.second + entry.second};
         });
-    held.sums[0][lane] = sum.first;
-    held.sums[1][lane] = sum.second;
-    held.traces[lane] = is_whole ? trace : kUnknown;
+    slot.held.sums[0][lane] = sum.first;
+    slot.held.sums[1][lane] = sum.second;
+    if (!is_whole) slot.held.traces[lane] = kUnknown;
+  }
+
+  // The same bits for all lanes at once, for targets that fire fast. Says whether all lists were long enough.
+  HWY_NOINLINE bool sum_lists(const SummedRow& row, VectorSlot<Held>& slot) const {
+    const SpikeLists& lists = *pairing_.lists();
+    const Words from = splat_word(row.from);
+    const Words to = splat_word(row.to);
+    const Words to_entries = hn::Load(kWord, slot.held.tables) + splat_word(row.to_entry);
+    alignas(64) std::uint32_t entries[8 * SpikeLists::kMostLayers * kWidth];
+    std::uint32_t* end = entries;
+    // Says whether older spikes may pair too.
+    const auto name_entries = [&](Words two) MYELIN_INLINE {
+      const Words older = hn::ShiftRight<16>(two);
+#pragma GCC unroll 2
+      for (const Words times : {two & splat_word(UINT16_MAX), older}) {
+        const auto pairs = hn::RebindMask(kWord, hn::AndNot(below(to, times), below(from, times)));
+        hn::Store(hn::IfThenElseZero(pairs, offsets_of_records(times + to_entries)), kWord, end);
+        end += kWidth;
+      }
+      return !hn::AllFalse(kFloat, below(from, older));
+    };
+    bool goes_on = true;
+    for (std::size_t layer = 0; goes_on && layer < lists.layers(); ++layer) {
+      const auto [first, second, third, fourth] =
+          load_records(lists.layer(layer) + first_target_, slot.offsets);
+      if (layer > 0) {
+        name_entries(first);
+        goes_on = name_entries(second);
+      }
+      if (!goes_on) break;
+      name_entries(third);
+      goes_on = name_entries(fourth);
+    }
+    for (std::size_t at = 0; at < kWidth; at += kDoubles) {
+      const auto [first, second] = sum_entries(table_, entries + at, (end - entries) / kWidth);
+      hn::Store(first, kDouble, slot.held.sums[0] + at);
+      hn::Store(second, kDouble, slot.held.sums[1] + at);
+    }
+    return !goes_on || lists.layers() < SpikeLists::kMostLayers;
   }
 
   const DoublePair* table_;
@@ -316,7 +365,7 @@ class SummedDopamineKernel : public PairSums {
     std::array<std::uint32_t, kDoubles> offsets;
 #pragma GCC unroll 8
     for (std::size_t lane = 0; lane < kDoubles; ++lane) offsets[lane] = tables[lane] * sizeof(DoublePair);
-    return sum_entries<1>(first, offsets.data());
+    return sum_entries(first, offsets.data());
   }
 
   SummedDopamineTerms terms_;
