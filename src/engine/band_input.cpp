@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "base/knob.h"
-
 namespace myelin::engine {
 
 void BandInput::add(const Bundle& bundle, std::span<const InputChannels::Origin> origins) {
@@ -62,11 +60,15 @@ void BandInput::plan_channels() {
     }
     Quad counter = bundle.key.round_key(0);
     counter[2] ^= bundle.strips_before() + strip_of(bundle);
-    const BandedStrip strip{
-        bundle.sources,         bundle.subrows.words_from(strip_of(bundle) * bundle.rows_per_source),
-        bundle.rows_per_source, bundle.waits,
-        bundle.usual_subrow,    counter,
-        bundle.delay_draw,      &waiting};
+    const BandedStrip strip{bundle.sources,
+                            bundle.subrows.words_from(strip_of(bundle) * bundle.rows_per_source),
+                            bundle.rows_per_source,
+                            bundle.waits,
+                            bundle.usual_subrow,
+                            bundle.slots_of_strip(strip_of(bundle)).size(),
+                            counter,
+                            bundle.delay_draw,
+                            &waiting};
     for (const History* history : inflow.histories)
       feeds_.push_back({history, bundle.min_delay + inflow.lag, strip});
   }
@@ -75,29 +77,28 @@ void BandInput::plan_channels() {
 
 void BandInput::admit(Step first, std::uint32_t steps, Step ago) {
   constexpr std::size_t kSpikesWorthPrefetching = 128;
-  thread_local std::vector<Arrival> arrivals;
-  arrivals.clear();
+  thread_local std::vector<Arrival> room;
+  if (room.size() < feeds_.size() * steps) room.resize(feeds_.size() * steps);
+  // With no branch on what they find, the searches overlap.
+  std::size_t found = 0;
+  for (const auto& [history, age, strip] : feeds_) {
+    if (ago >= strip.rows_per_source * strip.waits) continue;
+    for (Step due = first; due < first + steps; ++due) {
+      room[found] = {&strip, spikes_among(history->at(due - age), strip.sources), due};
+      found += room[found].spikes.empty() ? 0 : 1;
+    }
+  }
+  const std::span arrivals(room.data(), found);
   // The tables are in main memory, so all their entries are fetched together first.
   Burst burst;
   std::size_t all_spikes = 0;
-  prefetch(feeds_.data(), feeds_.size());
-  for (const auto& [history, age, strip] : feeds_) {
-    if (ago >= strip.rows_per_source * strip.waits) continue;
-    const std::size_t entries =
-        (strip.waits > 1 ? 8 : round_up(strip.rows_per_source, kLanes)) + 1;  // that are read
-    for (Step due = first; due < first + steps; ++due) {
-      const std::span<const NeuronId> spikes = spikes_among(history->at(due - age), strip.sources);
-      if (spikes.empty()) continue;
-      all_spikes += spikes.size();
-      arrivals.push_back({&strip, spikes, due});
-      for (const NeuronId neuron : spikes)
-        burst.add(strip.entries_of(neuron), entries * strip.table.entry_bytes);
-    }
+  for (const auto& [strip, spikes, due] : arrivals) {
+    const std::size_t bytes =  // that are read
+        ((strip->waits > 1 ? 8 : round_up(strip->rows_per_source, kLanes)) + 1) * strip->table.entry_bytes;
+    all_spikes += spikes.size();
+    for (const NeuronId neuron : spikes) burst.add(strip->entries_of(neuron), bytes);
   }
-  static const bool sizes = knob("K_SIZES", 1) != 0;
-  for (const WaitingSynapses& waiting : waiting_) {
-    if (sizes) waiting.subrows.prefetch_sizes(first, steps, burst);
-  }
+  for (const WaitingSynapses& waiting : waiting_) waiting.subrows.prefetch_sizes(first, steps, burst);
   burst.fetch();
   for (const WaitingSynapses& waiting : waiting_) {
     if (all_spikes < kSpikesWorthPrefetching) break;

@@ -4,7 +4,6 @@
 #define HWY_TARGET_INCLUDE "engine/bucket_kernels.cpp"
 #include <hwy/foreach_target.h>
 
-#include "base/knob.h"
 #include "engine/supply-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -37,7 +36,7 @@ HWY_NOINLINE void put_words(const BandedStrip& strip, std::span<const NeuronId> 
   std::uint32_t filled = 0;
   const auto flush = [&]() MYELIN_INLINE {
     // As in Decoder::wait(), a delay comes from what the choice of a target leaves over.
-    const std::uint32_t width = waiting.bundle->slots_of_strip(waiting.strip).size();
+    const std::uint32_t width = strip.width;
     const std::uint32_t count = strip.waits;
     Buckets<std::uint32_t>::Writer buckets(waiting.words);
     if (strip.delays.is_uniform()) {
@@ -47,7 +46,7 @@ HWY_NOINLINE void put_words(const BandedStrip& strip, std::span<const NeuronId> 
         buckets.push(due + choose(rest, count), word);
       }
     } else {
-      for (std::uint32_t at = 0; at < filled; ++at) waits[at] = strip.delays(words[at] * width, count);
+      strip.delays.draw_all({words, filled}, width, waits);
 #pragma GCC unroll 4
       for (std::uint32_t at = 0; at < filled; ++at) buckets.push(due + waits[at], words[at]);
     }
@@ -115,7 +114,8 @@ class DueSubrows {
     for (std::uint32_t at = 0; at < count; at += kWidth) {
       const Words entries = hn::Load(kWord, left_ + at);
       const Words drawn = hn::Min(entries & hn::Set(kWord, kSize), hn::Set(kWord, kLeastDrawn));
-      hn::Store(hn::AndNot(hn::Set(kWord, kSize), entries) | drawn, kWord, present_ + at);
+      const Words present = hn::AndNot(hn::Set(kWord, kSize), entries) | drawn;
+      std::memcpy(present_ + at, &present.raw, sizeof present.raw);
       end = keep_unfinished(entries - drawn, end);
     }
     end_at(end);
@@ -126,11 +126,13 @@ class DueSubrows {
   HWY_NOINLINE std::uint32_t* draw(const Quad& base, NeuronRange some, std::uint32_t* words) const {
     const Generator generator(common_key(), base);
     const auto* counters = reinterpret_cast<const char*>(counters_);
-#pragma GCC unroll 2
-    for (const std::uint32_t entry : std::span(present_ + some.first, some.size())) {
-      generator.fill_keyed(*reinterpret_cast<const Quad*>(counters + (entry >> 16U)), words);
-      words += entry & kSize;
-    }
+    generator.unswitched([&]() MYELIN_INLINE {
+#pragma GCC unroll 4
+      for (const auto [size, offset] : std::span(present_ + some.first, some.size())) {
+        generator.fill_keyed(*reinterpret_cast<const Quad*>(counters + offset), words);
+        words += size;
+      }
+    });
     return words;
   }
 
@@ -151,14 +153,14 @@ class DueSubrows {
   }
 
   alignas(64) std::uint32_t left_[kMostTiles * kTile + kLanes];
-  alignas(64) std::uint32_t present_[kMostTiles * kTile];
+  alignas(64) std::array<std::uint16_t, 2> present_[kMostTiles * kTile];
   const Quad* counters_;
   std::uint32_t count_ = 0;
 };
 
 std::uint64_t sum_due(WaitingSynapses& waiting, Step step, const StripSums& to) {
   // More would push the sums out of the first-level cache.
-  static const std::uint32_t kEnoughWords = knob("K_WORDS", 1024);
+  constexpr std::uint32_t kEnoughWords = 2048;
   constexpr std::uint32_t kSubrowsAtOnce = 192;
   waiting.words.prefetch_for_pops(step);
   const Subrows like{*waiting.bundle, waiting.strip, {}, {}, waiting.shift};

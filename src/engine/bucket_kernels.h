@@ -30,6 +30,7 @@ struct BandedStrip {
   std::uint32_t rows_per_source;
   std::uint32_t waits;
   std::uint32_t usual_subrow;
+  std::uint32_t width;
   Quad counter;  // of the first row's first words, with the bundle's key mixed in
   DelayDraw delays;
   WaitingSynapses* waiting;

@@ -65,7 +65,6 @@ class Buckets {
   void prefetch_for_pushes(std::uint32_t step) const {
     constexpr std::size_t kLikeliestSteps = 128;
     if (links_.empty()) return;
-    prefetch(links_.data(), links_.size());
     for (std::size_t later = 0; later < std::min(ends_.size(), kLikeliestSteps); ++later)
       prefetch_lines(ends_[(step + later) & (ends_.size() - 1)], 1);
   }

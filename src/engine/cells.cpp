@@ -307,18 +307,27 @@ void set_initial_state(const Parameters& parameters, const CellGroup& group, Cel
   }
 }
 
+// A quarter of a page more keeps a slot's values in different sets of the cache.
+std::size_t stride_for(std::size_t slots) { return round_up(slots, 1024) + 256; }
+
 }  // namespace
 
 CellState::CellState(const ModuleSpec& module, const SlotLayout& layout, bool settable)
     : arrays_(arrays_of(module, settable)),
-      // A quarter of a page more keeps a slot's values in different sets of the cache.
-      stride_(round_up(layout.slots(), 1024) + 256),
+      stride_(stride_for(layout.slots())),
       values_((arrays_ + most_receptors(module)) * stride_) {
   for (std::size_t index = 0; index < module.populations.size(); ++index) {
     if (const auto& cell = module.populations[index].own)
       own_.push_back({layout.slots_of_population(index), cell.get()});
   }
 }
+
+CellState::CellState(const CellState& whole, NeuronRange slots)
+    : own_(whole.own_),
+      arrays_(whole.arrays_),
+      origin_(round_down(slots.first, kLanes)),
+      stride_(stride_for(slots.last - origin_ + 512)),  // with room for the processor to prefetch
+      values_((arrays_ + whole.receptors()) * stride_) {}
 
 std::span<const Inlet> CellState::find_inlets(const equations::OwnCell& cell, const Receptors& receptors,
                                               bool inhibitory, std::span<Inlet> room) {

@@ -32,6 +32,8 @@ class CellState {
  public:
   // `settable` says whether the module takes interventions.
   CellState(const ModuleSpec& module, const SlotLayout& layout, bool settable = false);
+  // Zero arrays of the same kinds, for only some of the slots.
+  CellState(const CellState& whole, NeuronRange slots);
 
   // Above v_rest, except in Izhikevich cells.
   float* v() { return array(0); }
@@ -69,8 +71,8 @@ class CellState {
   }
 
   std::size_t arrays() const { return arrays_; }
-  float* array(std::size_t index) { return values_.data() + index * stride_; }
-  const float* array(std::size_t index) const { return values_.data() + index * stride_; }
+  float* array(std::size_t index) { return values_.data() + index * stride_ - origin_; }
+  const float* array(std::size_t index) const { return values_.data() + index * stride_ - origin_; }
 
  private:
   struct Own {
@@ -83,6 +85,7 @@ class CellState {
 
   std::vector<Own> own_;  // the populations of own cells
   std::size_t arrays_;
+  std::size_t origin_ = 0;  // the slot of each array's first value
   std::size_t stride_;
   Buffer<float> values_;
 };

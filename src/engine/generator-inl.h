@@ -46,6 +46,13 @@ class Generator {
     } while ((words += kWidth) < end);
   }
 
+  // Compiles a loop once for each kind of AES, which takes that branch out of it.
+  template <class Loop>
+  HWY_INLINE void unswitched(const Loop& loop) const {
+    if (wide_) return loop();
+    loop();
+  }
+
   // The first words of the sequence 0. The base then moves past them.
   HWY_INLINE Words next() {
     const Words words = rounds(base_ ^ keys_[0]);
@@ -152,6 +159,8 @@ class Generator {
   void fill_start(std::uint32_t sequence, std::uint32_t* words) const {
     fill(0, sequence, words, kCount);
   }
+
+  static void unswitched(const auto& loop) { loop(); }
 
   void fill_keyed(Quad counter, std::uint32_t* words) const {
     for (std::size_t at = 0; at < 4; ++at) counter[at] = (counter[at] + base_[at]) ^ key_.round_key(0)[at];

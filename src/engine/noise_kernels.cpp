@@ -132,10 +132,11 @@ HWY_NOINLINE void count_in_two_stages(const PoissonTable& table, const Key& key,
                   narrow, counts + at);
       }
     }
-    for_each_vector(part, [&, weight, inputs, first](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
-      const Words count = hn::PromoteTo(kWord, hn::Load(narrow, counts + (slot - first)));
-      lanes.store(hn::Load(kFloat, inputs + slot) + as_floats(count) * splat(weight), inputs + slot);
-    });
+    for_each_vector_by_lines(
+        part, [&, weight, inputs, first](std::size_t slot, const auto& lanes) MYELIN_INLINE {
+          const Words count = hn::PromoteTo(kWord, hn::Load(narrow, counts + (slot - first)));
+          lanes.store(hn::Load(kFloat, inputs + slot) + as_floats(count) * splat(weight), inputs + slot);
+        });
   }
 }
 

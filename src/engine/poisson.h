@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -22,6 +23,16 @@ struct PoissonTable {
   // `in_two_stages` is for fine steps, at which these draws are much of the work.
   explicit PoissonTable(double mean, bool in_two_stages = false);
   bool is_small() const { return entries.size() == kSmall; }
+  // In one stage.
+  std::uint32_t count(const auto& next_word) const {
+    const std::uint32_t low_bits = entries.size() - 1;
+    std::uint32_t sum = least;
+    for (std::uint32_t draw = 0; draw < draws; ++draw) {
+      const std::uint32_t word = next_word();
+      sum += std::min(word, entries[word & low_bits]) & low_bits;
+    }
+    return sum;
+  }
 
   std::vector<std::uint32_t> entries;  // a power of two of them
   std::uint32_t least = 0;             // added to each draw

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/errors.h"
+#include "engine/dealing.h"
 #include "engine/gaussian.h"
 #include "engine/indegree.h"
 #include "engine/noise_kernels.h"
@@ -13,59 +14,6 @@
 
 namespace myelin::engine {
 namespace {
-
-// Delays that are not uniform need a whole word, so each synapse draws two: for its delay and its target.
-void count_in_pairs(const Bundle& bundle, std::span<std::uint32_t> words, std::span<std::uint32_t> sizes) {
-  const StripFinder strip_of(bundle);
-  for (std::size_t at = 0; at < words.size(); at += 2) {
-    const std::uint32_t row = bundle.delay_draw(words[at], bundle.rows_per_source);
-    ++sizes[row * bundle.strips + strip_of(choose(words[at + 1], bundle.targets.size()))];
-  }
-}
-
-void transpose(std::span<const std::uint32_t> by_row, std::size_t columns,
-               std::span<std::uint32_t> by_column) {
-  auto next = by_column.begin();
-  for (std::size_t column = 0; column < columns; ++column) {
-    for (std::size_t at = column; at < by_row.size(); at += columns) *next++ = by_row[at];
-  }
-}
-
-// Deals each source's synapses out among its subrows, each subrow as likely as its share of targets and
-// delays. Within a subrow the targets are redrawn uniformly at delivery. Together that is exactly an
-// independent choice of target and delay for every synapse.
-void deal_out(const std::vector<std::uint32_t>& degrees, const Key& key, double work, Bundle& bundle,
-              Parallel& parallel) {
-  const double degree = std::ranges::max(degrees);
-  const double mean = bundle.fullest_row(degree) * bundle.strip_share();
-  // The table checks that no subrow is larger.
-  const auto largest = static_cast<std::uint32_t>(std::min(sure_bound(mean), degree));
-  bundle.subrows = bundle.is_banded() ? SubrowTable(degrees.size(), bundle.subrows_per_source(), largest)
-                                      : SubrowTable(bundle.rows(), bundle.strips, largest);
-  for_each_part(degrees.size(), work, parallel, [&](NeuronRange part) {
-    std::vector<std::uint32_t> sizes(bundle.subrows_per_source());
-    std::vector<std::uint32_t> by_strip(bundle.is_banded() ? sizes.size() : 0);
-    const SubrowGrid grid{bundle.rows_per_source, bundle.strips, bundle.targets.size(),
-                          bundle.targets.first % bundle.strip_width, bundle.strip_width};
-    const auto count = [first = sizes.data(), &grid](std::span<std::uint32_t> words) {
-      choose_subrows(grid, words);
-#pragma GCC unroll 4
-      for (const std::uint32_t subrow : words) ++first[subrow];
-    };
-    std::uint64_t before = std::accumulate(degrees.begin(), degrees.begin() + part.first, std::uint64_t{0});
-    for (std::uint32_t source = part.first; source < part.last; before += degrees[source++]) {
-      std::ranges::fill(sizes, sizes.size() == 1 ? degrees[source] : 0);
-      if (!bundle.has_equal_rows()) {
-        for_each_block(key, source, std::uint64_t{2} * degrees[source],
-                       [&](std::span<std::uint32_t> words) { count_in_pairs(bundle, words, sizes); });
-      } else if (sizes.size() > 1) {
-        for_each_block(key, source, degrees[source], count);
-      }
-      if (bundle.is_banded()) transpose(sizes, bundle.strips, by_strip);
-      bundle.subrows.set_sizes(source * sizes.size(), before, bundle.is_banded() ? by_strip : sizes);
-    }
-  });
-}
 
 std::vector<std::uint32_t> shares_of_total(std::uint64_t total, std::uint32_t sources, const Key& key,
                                            Parallel& parallel) {

@@ -14,10 +14,9 @@ namespace {
 std::uint32_t bands_for_fine_steps(std::uint32_t slots) {
   // A node leaves a core free, so this shares out evenly on machines with 8, 16 and 32.
   static const std::uint32_t kEnough = knob("K_BANDS", 28);
-  static const std::uint32_t kWidest = knob("K_WIDEST", 8192);
   constexpr std::uint32_t kNarrowest = 2048;
   if (slots < kEnough * kNarrowest) return std::bit_floor(std::max(slots / kNarrowest, 1U));
-  return round_up((slots + kWidest - 1) / kWidest, kEnough);
+  return round_up((slots + kWidestBand - 1) / kWidestBand, kEnough);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <cstddef>
 
+#include "base/knob.h"
+
 namespace myelin::engine {
 
 // For each line of a loop through the neurons' state. It looks as far ahead as suits the calling thread.
@@ -10,7 +12,10 @@ class StatePrefetch {
   // While one exists, the thread looks less far. A page past a narrow band is much of the next one, which
   // another core would have to fetch back in every step.
   struct Nearby {
-    Nearby() { of_thread() = kFewLines; }
+    Nearby() {
+      static const std::size_t few = knob("K_AHEAD", 0);
+      of_thread() = few;
+    }
     Nearby(const Nearby&) = delete;
     ~Nearby() { of_thread() = kPage; }
   };

@@ -16,11 +16,14 @@ SubrowTable::SubrowTable(std::uint32_t rows, std::uint32_t strips, std::uint32_t
 
 void SubrowTable::set_sizes(std::size_t first, std::uint64_t before, std::span<const std::uint32_t> sizes) {
   std::uint8_t* next = entries_.data() + (first + 1) * entry_bytes_;
+  const std::size_t entry_bytes = entry_bytes_;  // which the bytes below might overwrite, for all g++ knows
+  std::uint32_t bits = 0;
   for (const std::uint32_t size : sizes) {
-    MYELIN_CHECK(size <= mask());
-    before += size;
-    for (std::size_t byte = 0; byte < entry_bytes_; ++byte) *next++ = before >> (8 * byte);
+    bits |= size;
+    *next++ = before += size;
+    for (std::size_t byte = 1; byte < entry_bytes; ++byte) *next++ = before >> (8 * byte);
   }
+  MYELIN_CHECK(bits <= mask());
 }
 
 SubrowTable SubrowTable::of_strips(std::uint32_t rows, std::uint32_t first, std::uint32_t strips) const {

@@ -9,7 +9,7 @@ namespace myelin::engine {
 namespace {
 
 constexpr std::uint32_t kTile = WaitingSubrows::kTile;
-constexpr std::size_t kFewTiles = 64;
+constexpr Step kStepsBetweenTrims = 4096;
 
 __m128i load_bytes(const std::uint8_t* from) {
   return _mm_loadu_si128(reinterpret_cast<const __m128i*>(from));
@@ -111,6 +111,7 @@ void WaitingSubrows::Writer::flush() {
 
 std::size_t WaitingSubrows::new_tile() {
   if (count_ == lives_.size()) make_room(count_ + count_ / 4 + 2);
+  peak_ = std::max(peak_, count_ + 1);
   return (head_ + count_++) % lives_.size();
 }
 
@@ -130,7 +131,9 @@ void WaitingSubrows::drop_before(Step step) {
        --count_)
     head_ = head_ + 1 == lives_.size() ? 0 : head_ + 1;
   // A ring that a burst has grown would go round through memory that is not in cache.
-  if (lives_.size() > kFewTiles + std::size_t{3} * count_) make_room(count_ + count_ / 2);
+  if (step % kStepsBetweenTrims != 0) return;
+  if (lives_.size() > std::size_t{2} * peak_) make_room(peak_);
+  peak_ = count_;
 }
 
 void WaitingSubrows::prefetch_sizes(Step first, std::uint32_t steps, Burst& burst) const {

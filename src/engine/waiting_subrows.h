@@ -88,6 +88,7 @@ class WaitingSubrows {
   Buffer<Sizes> sizes_;  // by tile and step
   std::uint32_t head_ = 0;
   std::uint32_t count_ = 0;
+  std::uint32_t peak_ = 0;  // of the count, lately
   std::uint32_t span_ = 0;
 };
 

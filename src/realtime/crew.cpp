@@ -15,7 +15,12 @@ namespace {
 constexpr std::uint64_t kShareMask = 0xffff;
 constexpr std::size_t kSharesForEach = 16;
 // A thread that waits longer may be keeping the one that it waits for off a core.
-const Nanos kCrewPatience = knob("K_PATIENCE", 200) * kMicrosecond;
+constexpr Nanos kCrewPatience = 200 * kMicrosecond;
+// But waking 30 helpers takes longer than that, so each may spend a share of the time that it works on
+// waiting.
+constexpr Nanos kWorkForEachWait = 4;
+constexpr Nanos kMostSavedPatience = 3 * kMillisecond;
+constexpr int kPausesBetweenLooks = 32;  // at the clock, which slow the core's other hyperthread
 constexpr Nanos kBetweenLooksAround = 50 * kMicrosecond;
 constexpr Nanos kBetweenInvitations = 250 * kMicrosecond;
 
@@ -194,20 +199,23 @@ void Crew::help(unsigned thread, const std::function<bool()>& has_better_to_do) 
   if (seat == 0) return;
   ++helpers_;
   std::uint64_t seen = 0;
+  Nanos saved = 0;
   Nanos idle_since = host_.now();
   for (Nanos now = idle_since, looked_around = now; seat <= wanted_ && keep_own_core(seat);
        now = host_.now()) {
     if (const std::uint64_t loop = loop_; std::exchange(seen, loop) != loop) {
+      saved -= std::clamp<Nanos>(now - idle_since - kCrewPatience, 0, saved);
       for (const bool own : {true, false}) {
         // With a share for each seat, looking through the others' is worth it only if some are empty.
         if (!own && (loop & kShareMask) <= helpers_ + 1) break;
         const unsigned done = work(loop, seat, own);
         idle_since = host_.now();
         if (done > 0) report(seats_[seat], done, idle_since - now);
+        saved = std::min(saved + (idle_since - now) / kWorkForEachWait, kMostSavedPatience);
         now = idle_since;
       }
     }
-    if (now - idle_since >= kCrewPatience) {
+    if (now - idle_since >= kCrewPatience + saved) {
       invited_ = 0;  // or it would come straight back
       break;
     }
@@ -215,7 +223,7 @@ void Crew::help(unsigned thread, const std::function<bool()>& has_better_to_do) 
       if (has_better_to_do()) break;
       looked_around = now;
     }
-    _mm_pause();
+    for (int pauses = 0; pauses < kPausesBetweenLooks && loop_ == seen; ++pauses) _mm_pause();
   }
   seats_[seat].core = -1;
   seats_[seat].taken = false;

@@ -194,7 +194,10 @@ class MiniatureRun {
     splice(model, span.windows);
     if (scale_ < kFarSmaller) spread_volleys(model);
     Serial serial;
-    Lockstep run(model, {.fails_unless_finite = false}, scale_ < 1 ? parallel_ : serial, serial);
+    // Threads share out the modules, or the bands of the only one if even its miniature has long steps.
+    const bool splits = model.modules.size() == 1 && model.modules[0].steps > 1 && scale_ < kFarSmaller / 4;
+    Lockstep run(model, {.threads = splits ? parallel_.width() : 1, .fails_unless_finite = false},
+                 scale_ < 1 && !splits ? parallel_ : serial, splits ? parallel_ : serial);
     const Clock::time_point began = Clock::now();
     // The modules of a smaller model stay in cache anyway.
     std::vector outputs(scale_ < kFarSmaller && model.modules.size() > 1 ? run.stride() : 1, run.outputs());

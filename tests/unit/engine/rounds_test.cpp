@@ -1,6 +1,7 @@
 // Bands that take several steps without hearing of each other, against the plainest way to the same spikes.
 #include <gtest/gtest.h>
 
+#include "engine/delay_draw.h"
 #include "engine/isa.h"
 #include "engine/poisson.h"
 #include "unit/engine/simulation.h"
@@ -141,6 +142,54 @@ TEST(PoissonInTwoStages, DrivesCellsWithCommonAndRareCounts) {
     double spikes = 0;
     for (const TickOutput& tick : trace.ticks) spikes += tick.fired.size();
     EXPECT_NEAR(spikes, chance * kDraws, kDeviations * std::sqrt(chance * (1 - chance) * kDraws)) << least;
+  }
+}
+
+TEST(DelaysInBulk, AreThoseOfTheTable) {
+  std::vector<std::uint32_t> words(1U << 20U);
+  engine::fill_random(engine::Key(engine::Quad{}), {}, words.data(), words.size());
+  std::vector<std::uint32_t> delays(words.size());
+  for (const char* delay :
+       {"{normal = [1.5, 0.75], min = 0.05}", "{normal = [18, 9], min = 1}", "{normal = [3, 0.001]}",
+        "{normal = [200, 90], max = 255}", "{normal = [2, 4], min = 7, max = 9}"}) {
+    const Model model = seeded(mixed_bands() + projection("m.s", "m.a", "{fixed_total = 1}", 1, delay));
+    const engine::DelayDraw draw(model.projections[0]);
+    for (const char* set : {"scalar", "sse4", "avx2", "avx512-vaes"}) {
+      engine::limit_instruction_set(set);
+      draw.draw_all(words, 2768, delays.data());
+      for (std::size_t at = 0; at < words.size(); ++at)
+        ASSERT_EQ(delays[at], draw(words[at] * 2768, 0)) << delay << " with " << set;
+    }
+  }
+}
+
+// With so many, most are dealt out by the subrow, and not one by one.
+TEST(BandedSynapses, ChooseTheirDelaysAndTargetsIndependently) {
+  constexpr std::size_t kSources = 300;
+  constexpr std::size_t kDegree = 4000;
+  constexpr std::size_t kRuns = 18;  // of 500 targets
+  constexpr std::size_t kDelays = 9;
+  const auto below = [](double steps) { return normal_below((std::clamp(steps, 1.0, 9.0) - 5) / 4); };
+  for (const bool uniform : {false, true}) {
+    const Model model = seeded(
+        mixed_bands() + projection("m.a[0:300]", "m", "{fixed_outdegree = 4000}", 1,
+                                   uniform ? "{uniform = [0.1, 0.9]}" : "{normal = [0.5, 0.4], max = 0.9}"));
+    std::vector<double> counts(kSources * kRuns * kDelays);
+    std::vector<double> of_all_sources(kRuns * kDelays);
+    std::vector<std::size_t> degrees(kSources);
+    for (const auto [source, target, weight, delay] : synapses_of(model)) {
+      ++degrees.at(source);
+      if (target >= kRuns * 500) continue;
+      ++counts.at((source * kRuns + target / 500) * kDelays + delay - 1);
+      ++of_all_sources.at(target / 500 * kDelays + delay - 1);
+    }
+    const auto expected = [&](std::size_t bin) {
+      const double share = (below(bin % kDelays + 1.5) - below(bin % kDelays + 0.5)) / (below(9) - below(1));
+      return kDegree * 500 / 9100.0 * (uniform ? 1.0 / kDelays : share);
+    };
+    EXPECT_EQ(degrees, std::vector(kSources, kDegree));
+    EXPECT_LT(misfit(counts, expected), kDeviations);
+    EXPECT_LT(misfit(of_all_sources, [&](std::size_t bin) { return kSources * expected(bin); }), kDeviations);
   }
 }
 
