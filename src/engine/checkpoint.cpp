@@ -69,7 +69,8 @@ Bytes ModuleEngine::save_unlearnt(Bytes room) const {
   std::memcpy(bytes.data(), &length, sizeof length);
   bytes.reserve(bytes.size() + state_.arrays() * layout_.own_slots().size() * sizeof(float));
   for (std::size_t array = 0; array < state_.arrays(); ++array) {
-    append(bytes, bytes_at(state_, array, layout_.own_slots()));
+    for (const NeuronRange slots : layout_.cut(layout_.bands()))
+      append(bytes, bytes_at(band_states_.at(slots.first), array, slots));
   }
   return bytes;
 }
@@ -96,6 +97,7 @@ void ModuleEngine::load(ByteView state) {
   }
 
   const FloatMode mode;
+  band_states_.join();
   source_sensors_.load(std::move(header.sensor_rates));
   interventions_.load(header.interventions, header.tick * steps_);
   tick_ = opened_ = header.tick;
@@ -119,9 +121,10 @@ void ModuleEngine::load(ByteView state) {
 
 Digest ModuleEngine::digest_of_band(std::uint32_t band) const {
   const NeuronRange slots = layout_.own_among(layout_.slots_of_bands(band, band + 1));
+  const CellState& state = is_empty(slots) ? state_ : band_states_.at(slots.first);
   Digest digest = 0;
   for (std::size_t array = 0; array < state_.arrays(); ++array)
-    digest = hash(bytes_at(state_, array, slots), digest);
+    digest = hash(bytes_at(state, array, slots), digest);
   return digest;
 }
 

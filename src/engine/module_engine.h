@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 
+#include "engine/band_states.h"
 #include "engine/delivery.h"
 #include "engine/fresh_input.h"
 #include "engine/interventions.h"
@@ -112,6 +113,7 @@ class ModuleEngine final : public Engine {
   SlotLayout layout_;
   const std::vector<NeuronRange> slots_of_slices_;
   CellState state_;
+  BandStates band_states_{state_, layout_, threads_};
   std::vector<CellGroup> groups_;  // by population
   Sources sources_;
   const Intake no_intake_;  // what the steps after a tick's first take in: an empty sample for each sensor

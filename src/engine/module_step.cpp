@@ -127,6 +127,11 @@ void ModuleEngine::take_in(const Intake& intake) {
 }
 
 void ModuleEngine::take_samples(const Intake& intake) {
+  if (!interventions_.are_idle()) {
+    band_states_.join();
+  } else if (step_ == 0) {
+    band_states_.set_apart();
+  }
   interventions_.carry_out(opened_ - 1, step_);
   source_sensors_.take(intake.samples);
 }
@@ -235,8 +240,9 @@ void ModuleEngine::advance_round(Slice& slice) {
       for (std::uint32_t slot = slots.first; slot < slots.last; slot = band_at(slice, slot).last) {
         const NeuronRange band = band_at(slice, slot);
         if (within == step_) slice.input->admit(band, step, round_);
-        Upcoming upcoming = state_of(within == step_ ? band : NeuronRange{});
-        harvest.events += slice.input->deliver(band, step, workspace.delivery, upcoming, state_);
+        Upcoming upcoming = state_of(within == step_ ? band : NeuronRange{band.first, band.first});
+        harvest.events +=
+            slice.input->deliver(band, step, workspace.delivery, upcoming, band_states_.at(band.first));
         advance_band(step, slice, band, workspace, fired);
       }
       interventions_.silence(tick, fired);
@@ -255,8 +261,9 @@ void ModuleEngine::advance_round(Slice& slice) {
 }
 
 Upcoming ModuleEngine::state_of(NeuronRange band) const {
-  return {state_.v() + band.first, band.size() * sizeof(float), state_.arrays(),
-          (state_.array(1) - state_.array(0)) * sizeof(float)};
+  const CellState& state = band_states_.at(band.first);
+  return {state.v() + band.first, band.size() * sizeof(float), state.arrays(),
+          (state.array(1) - state.array(0)) * sizeof(float)};
 }
 
 void ModuleEngine::fire_sources(Step step, const Slice& slice, Workspace& workspace,
@@ -271,30 +278,31 @@ void ModuleEngine::fire_sources(Step step, const Slice& slice, Workspace& worksp
 void ModuleEngine::advance_band(Step step, const Slice& slice, NeuronRange band, Workspace& workspace,
                                 std::vector<NeuronId>& fired) {
   const Tick tick = step / steps_;
+  CellState& state = band_states_.at(band.first);
   OpenTick& shared = open_ticks_[tick % 2];
   const auto first_slot = [](const Segment& segment) { return segment.slots.first; };
   for (auto segment = std::ranges::lower_bound(slice.segments, band.first, {}, first_slot);
        segment != slice.segments.end() && segment->slots.first < band.last; ++segment) {
     const auto& [group, slots, stimuli] = *segment;
-    learning_.deliver(lag_of(group->cell), slots, workspace.delivery.space, state_);
+    learning_.deliver(lag_of(group->cell), slots, workspace.delivery.space, state);
     if (fresh_input_)
       fresh_input_->add_previews(learning_, projection_changes_, step, slots, workspace.delivery.space);
     const Step taken_in = step - lag_of(group->cell);
-    projection_changes_.deliver(taken_in, slots, state_);
-    if (taken_in >= first_tick_ * steps_) stimuli_.add_noise(stimuli, taken_in, slots, state_);
+    projection_changes_.deliver(taken_in, slots, state);
+    if (taken_in >= first_tick_ * steps_) stimuli_.add_noise(stimuli, taken_in, slots, state);
     const Column currents = stimuli_.currents(stimuli, step, shared.sensor_currents, slots,
                                               group->terms[Term::kOffset], workspace.currents.data());
     NeuronId* const spikes = workspace.fired.data();
     fired.insert(fired.end(), spikes,
-                 group->own ? group->own->advance(step, slots, currents, state_,
+                 group->own ? group->own->advance(step, slots, currents, state,
                                                   fresh_input_ ? &fresh_input_->state() : nullptr, spikes)
-                            : advance_cells(*group, slots, currents, state_, spikes));
+                            : advance_cells(*group, slots, currents, state, spikes));
   }
   if (precedes_digest(tick) && step + 1 == (tick + 1) * steps_) {
     const std::uint32_t index = band.first / layout_.band_width();
     band_digests_[index] = digest_of_band(index);
   }
-  readout_.sample(step, band, state_, shared.probes);
+  readout_.sample(step, band, state, shared.probes);
 }
 
 void ModuleEngine::gather(Tick tick, bool only_sent, std::vector<NeuronId>& fired) const {

@@ -193,6 +193,25 @@ TEST(BandedSynapses, ChooseTheirDelaysAndTargetsIndependently) {
   }
 }
 
+// For several threads, each band's state lies apart from the module's.
+TEST(Rounds, KeepTheSameStateForAnyThreadsAcrossAnIntervention) {
+  const Model model =
+      seeded("step = 0.1\n" + module("m") + "interventions = {deadline = 0, delay = 1}\n" +
+             population("a", 9001, "IF_curr_exp", "i_offset = {uniform = [0, 9]}, tau_refrac = 3"));
+  Serial serial;
+  Lockstep alone(model, {}, serial, serial);
+  Lockstep shared(model, {.threads = 3}, serial, serial);
+  while (alone.tick() <= kDigestTicks) {
+    for (Lockstep* run : {&alone, &shared}) {
+      if (run->tick() == 9)
+        run->samples(0)[0] = pack_intervention({.group = {0, {{2000, 7000}}}, .values = {{"v", {-70}}}}, 0);
+      run->step();
+    }
+    ASSERT_TRUE(shared.engine(0)->save({}) == alone.engine(0)->save({})) << alone.tick();
+    ASSERT_EQ(shared.digests(), alone.digests()) << alone.tick();
+  }
+}
+
 TEST(Rounds, CountEachSynapseOfASpikeOnce) {
   for (const char* rule : {"{fixed_outdegree = 30}", "{fixed_outdegree = 9000}", "{fixed_indegree = 1}"}) {
     const Model model = seeded("step = 0.1\n" + module("m") + firing_at("s", "0.3, 1") +
