@@ -72,7 +72,8 @@ auto batch_filler(std::uint32_t usual_subrow) {
 }
 
 // As fill_batch(), but the cursor counts places.
-inline HWY_NOINLINE std::size_t fill_shuffled(const Subrows& subrows, Cursor& cursor, Batch& batch) {
+template <bool kNeedsWords>
+HWY_NOINLINE std::size_t fill_shuffled(const Subrows& subrows, Cursor& cursor, Batch& batch) {
   static_assert(Shuffle::kPlacesAtOnce <= kPiece);
   const Bundle& bundle = subrows.bundle;
   const std::uint32_t width = bundle.slots_of_strip(subrows.strip).size();
@@ -81,9 +82,10 @@ inline HWY_NOINLINE std::size_t fill_shuffled(const Subrows& subrows, Cursor& cu
   // The rows will read most of it, and would wait for a line at a time.
   if (cursor.index == 0 && (mean + kCacheLine) * subrows.rows.size() > deck.size)
     prefetch(deck.cards, deck.size + bundle.usual_subrow);
-  const std::uint32_t usual = mean < 48 ? usual_size(mean) : 0;
-  const bool needs_words = bundle.is_queued() || bundle.weights.are_drawn();
-  RedrawnSupply supply(subrows);
+  const std::uint32_t usual = mean < 128 ? static_cast<std::uint32_t>(mean + std::sqrt(mean)) : 0;
+  LocatedSubrows located = subrows.located;
+  const std::uint32_t* const numbers = subrows.rows.data();
+  Generator generator(bundle.key, {0, 0, bundle.strips_before() + subrows.strip, 0});
   Permuter permuter(deck);
   RowKeys keys;
   const std::uint32_t rows = subrows.rows.size();
@@ -97,13 +99,19 @@ inline HWY_NOINLINE std::size_t fill_shuffled(const Subrows& subrows, Cursor& cu
     draw_keys(subrows, {first, std::min(first + kKeysAtOnce, rows)}, keys);
     for (std::size_t each = 0; each < keys.count; ++each, done = 0) {
       const std::uint32_t index = keys.indices[each];
-      const NeuronRange places = bundle.shuffle.places(supply.size(index));
+      const NeuronRange places = bundle.shuffle.places(located.reader.size(located.sizes[index]));
       do {
         if (HWY_UNLIKELY(filled >= kBatch)) return finish({index, done});
         const std::uint32_t size = std::min(places.size() - done, Shuffle::kPlacesAtOnce);
-        permuter.write(keys.quads[each], places.first + done, std::max(size, usual), batch.targets + filled);
-        if (needs_words)
-          supply.write(index, done, size, round_up(std::max(size, usual), kLanes), batch, filled);
+        const auto write = [&](auto beside) MYELIN_INLINE {
+          permuter.write(keys.quads[each], places.first + done, std::max(size, usual), batch.targets + filled,
+                         beside);
+        };
+        if constexpr (kNeedsWords) {
+          write(word_writer(generator, numbers[index], done, batch.words + filled));
+        } else {
+          write([](std::size_t /*at*/) {});
+        }
         filled += size;
       } while ((done += Shuffle::kPlacesAtOnce) < places.size());
     }
@@ -144,7 +152,8 @@ template <class Take>
 std::uint64_t for_each_batch(const Subrows& subrows, const Take& take) {
   const Bundle& bundle = subrows.bundle;
   const bool listed = bundle.weights.kind == Weights::Kind::kListed;
-  const auto fill = bundle.is_shuffled()     ? fill_shuffled
+  const bool needs_words = bundle.is_queued() || bundle.weights.are_drawn();
+  const auto fill = bundle.is_shuffled()     ? (needs_words ? fill_shuffled<true> : fill_shuffled<false>)
                     : !bundle.is_stored()    ? batch_filler<RedrawnSupply>(bundle.usual_subrow)
                     : bundle.stored.narrowed ? batch_filler<NarrowedSupply>(bundle.usual_subrow)
                     : listed                 ? batch_filler<StoredSupply<true>>(bundle.usual_subrow)

@@ -82,8 +82,8 @@ void LocatedRows::advance(NeuronRange part) const {
 
 LocatedSubrows LocatedRows::subrows(std::uint32_t strip) const {
   const std::uint32_t step = bundle_.subrows.strips_in_word();
-  return LocatedSubrows{bundle_.subrows.reader(strip % step), sizes_, places_}.from(strip / step *
-                                                                                    rows_.size());
+  return LocatedSubrows{bundle_.subrows.reader(strip & (step - 1)), sizes_, places_}.from(
+      (strip >> std::countr_zero(step)) * rows_.size());
 }
 
 }  // namespace myelin::engine

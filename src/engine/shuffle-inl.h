@@ -58,8 +58,11 @@ class Permuter {
         prime_(hn::Set(kHalf, deck.prime)),
         inverse_(hn::Set(kHalf, deck.inverse)) {}
 
-  // Writes what lies in `count` places from the `first` on, padding included, and up to a vector more.
-  HWY_INLINE void write(Quad key, std::uint32_t first, std::size_t count, std::uint16_t* to) const {
+  // Writes what lies in `count` places from the `first` on, padding included, and up to a vector more. It
+  // calls beside(at) for each vector, whose work then overlaps this long chain.
+  template <class Beside>
+  HWY_INLINE void write(Quad key, std::uint32_t first, std::size_t count, std::uint16_t* to,
+                        Beside beside) const {
     const std::uint32_t cut = choose(key[Shuffle::kCut], deck_.size) + first;
     const std::uint16_t* const cards = deck_.cards + std::min(cut, cut - deck_.size);
     const Halves flips = hn::Set(kHalf, key[Shuffle::kFlips]) & flippable_;
@@ -75,6 +78,7 @@ class Permuter {
       // Montgomery's product, which is also divided by 2^16. That is just another factor.
       const Halves excess = hn::MulHigh(moved * reducer, prime_);
       hn::StoreU(sum(hn::MulHigh(moved, factor), prime_ - excess, excess), kHalf, to + at);
+      beside(at);
     } while ((at += kHalves) < count);
   }
 
@@ -89,6 +93,29 @@ class Permuter {
   Halves prime_;
   Halves inverse_;
 };
+
+// Draws a subrow's words from the `first` on, as many at a call as a vector has targets.
+HWY_INLINE auto word_writer(const Generator& generator, std::uint32_t row, std::uint32_t first,
+                            std::uint32_t* words) {
+#if HWY_TARGET <= HWY_SSE4
+  const Words lanes = hn::Iota(kWord, 0);
+  const auto in_word = [&](std::uint32_t word, Words values) MYELIN_INLINE {
+    return hn::IfThenElseZero((lanes & hn::Set(kWord, 3)) == hn::Set(kWord, word), values);
+  };
+  Words counters = in_word(0, hn::ShiftRight<2>(lanes)) | in_word(1, hn::Set(kWord, row));
+  if (HWY_UNLIKELY(first != 0)) counters += in_word(0, hn::Set(kWord, first / 4));
+  return [&generator, counters, words,
+          stride = in_word(0, hn::Set(kWord, kWidth / 4))](std::size_t at) mutable MYELIN_INLINE {
+    hn::StoreU(generator.draw(counters), kWord, words + at);
+    hn::StoreU(generator.draw(counters += stride), kWord, words + at + kWidth);
+    counters += stride;
+  };
+#else
+  return [=, &generator](std::size_t at) {
+    if (at % 4 == 0) generator.fill(first + at, row, words + at, kHalves);
+  };
+#endif
+}
 
 // Fills the places of a batch's padding with its last synapses, and returns its new size. Padding is rare, so
 // the runs that have some are listed first, with no branch to guess.

@@ -52,7 +52,7 @@ class SubrowTable {
   // A table of the sizes in some of its strips.
   SubrowTable of_strips(std::uint32_t rows, std::uint32_t first, std::uint32_t strips) const;
 
-  std::uint32_t strips_in_word() const { return sizeof(std::uint64_t) / entry_bytes_; }
+  std::uint32_t strips_in_word() const { return entry_bytes_ < 3 ? 16 >> entry_bytes_ : 2; }
   Words words_from(std::uint32_t strip) const {
     return {entries_.data() + strip * entry_bytes_, strips_ * entry_bytes_, entry_bytes_, top_bits_};
   }
