@@ -141,13 +141,12 @@ bool Copy::disk_lags() const {
 }
 
 bool Copy::may_grow() const {
-  // Each snapshot has a checkpoint in the tail. Without a pace to keep, nothing is gained by piling them up.
+  const std::size_t for_snapshots = snapshots_.bytes_waiting(tail());
+  // Without a pace to keep, nothing is gained by piling those up.
   constexpr std::size_t kMostUnpacedBytes = 16 << 20;
-  const auto& checkpoints = tail().checkpoints();
-  const bool has_many = checkpoints.size() > 4 && !context_.run->options.snapshots.empty() &&
-                        checkpoints.size() * checkpoints.back()->state.size() >
-                            (context_.run->options.paced ? kMostTailBytes : kMostUnpacedBytes);
-  const bool is_short = memory_is_short_ || has_many;
+  const bool piles_up = !context_.run->options.paced && for_snapshots > kMostUnpacedBytes;
+  if (piles_up && tail().end() >= context_.progress.saved + kUsualSavingLag) return false;
+  const bool is_short = memory_is_short_ || piles_up || for_snapshots > kMostTailBytes;
   // These need only this node's disk, so saving may wait for them.
   if (log_.is_backed_up() || (memory_is_short_ && disk_lags()) ||
       (is_short && snapshots_.lags(confirmed().tick)))

@@ -32,6 +32,12 @@ bool SnapshotStore::lags(Tick confirmed) const {
   return next_ + 1 < ticks.size() && ticks[next_ + 1] <= confirmed;
 }
 
+std::size_t SnapshotStore::bytes_waiting(const Tail& tail) const {
+  const std::vector<Tick>& ticks = context_.run->options.snapshots;
+  const std::size_t begun = std::ranges::upper_bound(ticks, tail.end() + kLongestReach) - ticks.begin();
+  return (begun - std::min<std::size_t>(begun, next_ + 2)) * tail.checkpoints().back()->state.size();
+}
+
 void SnapshotStore::write(Snapshot snapshot) {
   writing_ = true;
   const bool paged = !snapshot.checkpoint->pages.empty();

@@ -15,6 +15,8 @@ class SnapshotStore {
   Tick write_from(const Tail& tail, Tick confirmed);
   // One that has been saved waits for the disk, behind another.
   bool lags(Tick confirmed) const;
+  // Of the checkpoints that the tail keeps for unwritten ones, but for the first two.
+  std::size_t bytes_waiting(const Tail& tail) const;
   bool idle() const { return !writing_ && error_.empty(); }
   const std::string& error() const { return error_; }
 
