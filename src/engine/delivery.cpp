@@ -35,8 +35,9 @@ Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<c
       own_threads_(own_threads) {
   for (InputChannel& channel : channels_.channels()) {
     for (Route& route : channel.routes) {
-      inflows_.push_back({route, route.bundle(), static_cast<std::uint32_t>(inflows_.size()),
-                          channel.shift_of(route.bundle()), route.locating_cost()});
+      inflows_.push_back({route, route.bundle(), route.history(), route.lifetime(),
+                          static_cast<std::uint32_t>(inflows_.size()), channel.shift_of(route.bundle()),
+                          route.locating_cost()});
     }
   }
   lay_windows();
@@ -118,25 +119,29 @@ std::size_t Delivery::open(Step step, unsigned threads, bool overlaps) {
   located_ = false;
   pass_index_[step % 2] = threads == 1 ? 0 : 1 - pass_index_[(step + 1) % 2];
   Pass& pass = pass_of(step);
-  pass.due.resize(inflows_.size());
+  pass.due.assign(inflows_.size(), {});
   pass.shared_events = 0;
 
   // When many modules take turns, all this is in main memory, and each pointer followed would be a wait.
   prefetch(inflows_.data(), inflows_.size());
   for (const Window& window : windows_) prefetch(&window);
+  active_.clear();
   for (const Inflow& inflow : inflows_) {
+    prefetch(&inflow.bundle.gain);
+    if (inflow.history.last_active() < step - inflow.lifetime) continue;
+    active_.emplace_back(inflow);
     prefetch(&inflow.route);
     prefetch(&inflow.bundle);
   }
   for (const Window& window : windows_) prefetch(window.strips.data(), window.strips.size());
-  for (const Inflow& inflow : inflows_) inflow.route.prefetch();
+  for (const Inflow& inflow : active_) inflow.route.prefetch();
   const auto is_stale = [](const Inflow& inflow) {
     return inflow.is_scaled != inflow.bundle.gain.has_value();
   };
   if (std::ranges::any_of(inflows_, is_stale)) lay_windows();
   pass.windows.assign(windows_.size(), {});
   cost_ = 0;
-  for (const Inflow& inflow : inflows_) {
+  for (const Inflow& inflow : active_) {
     pass.due[inflow.index] = inflow.route.begin_step(step, threads);
     cost_ += locating_load(pass, inflow).cost;
   }
@@ -155,14 +160,14 @@ void Delivery::lend_memory(Pass& pass) {
   };
   std::size_t words = 0;
   std::size_t rows = 0;
-  for (const Inflow& inflow : inflows_) {
+  for (const Inflow& inflow : active_) {
     words += words_of(inflow);
     rows += overlaps ? pass.due[inflow.index].rows : 0;
   }
   pass.words.resize(std::max(pass.words.size(), words));
   pass.numbers.resize(std::max(pass.numbers.size(), rows));
   words = rows = 0;
-  for (const Inflow& inflow : inflows_) {
+  for (const Inflow& inflow : active_) {
     DueRows& due = pass.due[inflow.index];
     if (due.items == 0) continue;
     inflow.route.borrow(due, pass.words.data() + words, overlaps ? pass.numbers.data() + rows : nullptr);
@@ -210,7 +215,7 @@ void Delivery::locate(Portion portion) {
     for (const auto& [inflow, rows] : std::span(waiting).first(std::exchange(begun, 0)))
       inflow->route.locate(pass.due[inflow->index], rows);
   };
-  for (const Inflow& inflow : inflows_) {
+  for (const Inflow& inflow : active_) {
     const NeuronRange rows = portion.take(locating_load(pass, inflow));
     if (is_empty(rows)) continue;
     inflow.route.advance(pass.due[inflow.index], rows, burst);

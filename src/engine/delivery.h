@@ -48,6 +48,8 @@ class Delivery {
   struct Inflow {
     Route& route;
     const Bundle& bundle;
+    const History& history;
+    Step lifetime;
     std::uint32_t index;
     int shift;
     Cost locating_cost;
@@ -125,6 +127,8 @@ class Delivery {
 
   // Of the step that was opened last.
   Step step_ = 0;
+  // Those that may have spikes under way, as few of a small module's do.
+  std::vector<std::reference_wrapper<const Inflow>> active_;
   unsigned threads_ = 1;
   bool overlaps_ = false;
   bool located_ = false;

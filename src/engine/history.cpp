@@ -9,6 +9,7 @@ void History::put_tick(Tick sent, const std::vector<NeuronId>& spikes, std::uint
   if (steps_.empty()) return;
   if (sender_steps == 1 && steps == 1) return put(sent, spikes);
   MYELIN_CHECK(steps_.size() >= steps);
+  note((sent + 1) * steps - 1, !spikes.empty());
   for (std::uint32_t step = 0; step < steps; ++step) steps_[place_of(sent * steps + step)].clear();
   for (const NeuronId spike : spikes) {
     const std::uint32_t step = target_step(step_of(spike, sender_steps), sender_steps, steps);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <span>
 #include <vector>
 
@@ -31,17 +32,29 @@ class History {
 
   // Takes the place of the oldest step.
   void put(Step sent, const std::vector<NeuronId>& neurons) {
-    if (!steps_.empty()) steps_[place_of(sent)] = neurons;
+    note(sent, !neurons.empty());
+    if (!steps_.empty() && sent - std::ssize(steps_) <= last_active()) steps_[place_of(sent)] = neurons;
   }
   // The same for all `steps` of a tick, from the spikes that a link brings.
   void put_tick(Tick sent, const std::vector<NeuronId>& spikes, std::uint32_t sender_steps,
                 std::uint32_t steps);
   const std::vector<NeuronId>& at(Step sent) const { return steps_[place_of(sent)]; }
+  // No later step has a spike. A tick that opens may read this while the one before is put.
+  Step last_active() const { return std::atomic_ref(last_active_).load(std::memory_order_relaxed); }
 
-  void load(std::vector<std::vector<NeuronId>> steps) { steps_ = std::move(steps); }
+  void load(std::vector<std::vector<NeuronId>> steps) {
+    steps_ = std::move(steps);
+    last_active_ = kUnknown;
+  }
   const std::vector<std::vector<NeuronId>>& steps() const { return steps_; }
 
  private:
+  static constexpr Step kUnknown = INT64_MAX;
+  void note(Step sent, bool has_spikes) {
+    if (has_spikes || last_active() == kUnknown)
+      std::atomic_ref(last_active_).store(sent, std::memory_order_relaxed);
+  }
+
   // A delay before tick 0 gives a step below it. Checkpoints hold the ring as it lies, so the 512 must stay.
   std::size_t place_of(Step sent) const {
     const Step place = (sent + 512) % std::ssize(steps_);
@@ -49,6 +62,7 @@ class History {
   }
 
   std::vector<std::vector<NeuronId>> steps_;
+  mutable Step last_active_ = kUnknown;
 };
 
 }  // namespace myelin::engine

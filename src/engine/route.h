@@ -28,6 +28,8 @@ class Route {
   Route(const Bundle& bundle, const History& history, Step lag, unsigned threads);
 
   const Bundle& bundle() const { return *bundle_; }
+  // From a spike to the last step that must be begun for its sake.
+  Step lifetime() const { return lag_ + bundle_->min_delay + std::ssize(arrivals_); }
   const History& history() const { return *history_; }
   // Whether a spike is one row for all of its delays, whose input then waits: as events, or in rings of sums.
   bool has_queues() const { return waits_ > 1; }
