@@ -36,6 +36,12 @@ class Raster {
   // Adds the ticks of `other` from to() up to `stop`.
   void extend(const Raster& other, Tick stop);
 
+  // Asks for the memory that the next tick will be added to.
+  void prefetch_end() const {
+    __builtin_prefetch(&ends_.back(), 1);
+    __builtin_prefetch(values_.data() + values_.size(), 1);
+  }
+
   // Past to(), the raster becomes empty and begins there.
   void drop_before(Tick tick);
   // Keeps the memory.

@@ -159,7 +159,7 @@ void Inlets::choose_suppliers(FeedId id, std::vector<NodeId>& nodes) {
 
 void Inlets::sweep() {
   const bool over = view_.over();
-  sweep_at_ = now_ + rested(over ? kAskGap : kSweepGap);
+  sweep_at_ = open_.empty() ? kNever : now_ + rested(over ? kAskGap : kSweepGap);
   std::vector<NodeId> nodes;
   std::vector<Supplier> suppliers;
   for (const FeedId feed : open_) {

@@ -67,6 +67,7 @@ void Outlets::expect(std::span<const std::shared_ptr<Pipeline>> pipelines, Tick 
   if (pipelines.empty() || !std::ranges::all_of(pipelines, takes_part)) return;
   sharing_->round_end = gate;
   round_began_ = now;
+  for (const auto& pipeline : pipelines) pipeline->round_end.store(gate, std::memory_order_relaxed);
 }
 
 const std::shared_ptr<const Audience>& Outlets::audience() {

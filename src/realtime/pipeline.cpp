@@ -160,6 +160,8 @@ bool Pipeline::take(Task& task, unsigned thread) {
 // Returns how far the ticks can go: a source on this node may have dropped what it had a moment ago.
 Tick Pipeline::take_intake(Tick tick, Tick stop) {
   Tick until = stop;
+  stepper_->prefetch_intake();
+  for (const FeedId feed : feeds_) __builtin_prefetch(&context_.heard[feed], 1);
   for (std::size_t index = 0; const FeedId feed : feeds_) {
     const Track& own = context_.source_of(context_.run->feeds[feed]);
     until = std::min(until, stepper_->take_intake(index++, context_.heard[feed], own, stop));
@@ -185,7 +187,8 @@ Tick Pipeline::ticks_for_a_task(Tick tick, const RunView& view) const {
   const Tick end = tick < view.end ? std::min(view.end, block_end_.load()) : block_end_.load();
   const Tick wanted =
       std::max(kShortTask / cost, std::min(in_hand / 3, (turn > 0 ? kShortTask : kLongTask) / cost));
-  return std::max<Tick>(std::min({wanted, in_hand, end - tick}), 1);
+  return std::max<Tick>(
+      std::min({std::max(wanted, cost < kShortTask ? round_end - tick : 0), in_hand, end - tick}), 1);
 }
 
 void Pipeline::work(Task& task, const RunView& view) {

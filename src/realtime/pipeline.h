@@ -69,6 +69,7 @@ class Pipeline {
 
   // --- For the receiving thread.
   std::atomic<Tick> limit = 0;                 // the first tick that may not begin
+  std::atomic<Tick> round_end = 0;             // no link is sent before it
   std::atomic<Tick> needed_from = 0;           // nobody waits for earlier ticks, which therefore give way
   std::atomic<Tick> turn = 0;                  // among the copies that give way
   std::atomic<Tick> stepped = 0;               // a robot's step ends here, and must be saved

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/hash.h"
+#include "engine/prefetch.h"
 #include "protocol/dense_ticks.h"
 
 namespace myelin {
@@ -48,7 +49,8 @@ Stepper::Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned
       lists_(std::move(lists)) {
   for (const FeedId id : run_->feeds.into(module)) {
     const Feed& feed = run_->feeds[id];
-    intake_.push_back({Raster(), &feed, feed.reach, feed.kind == Feed::Kind::kLink, hull_of(feed.senders)});
+    intake_.push_back({Raster(), &feed, feed.reach, feed.kind == Feed::Kind::kLink, feed.senders.size() > 1,
+                       hull_of(feed.senders)});
   }
   const std::uint32_t steps = run_->model.module_of(module).steps;
   for (const LinkId tract : wiring_.tracts) {
@@ -160,6 +162,12 @@ void Stepper::take_logged(const std::vector<Bytes>& intake, Tick to) {
     inflow.feed->decode(intake[index++], open_.from - inflow.reach, to - inflow.reach, inflow.ticks);
 }
 
+void Stepper::prefetch_intake() const {
+  engine::prefetch(intake_.data(), intake_.size());
+  engine::prefetch(step_intake_.links.data(), step_intake_.links.size());
+  for (const Inflow& inflow : intake_) inflow.ticks.prefetch_end();
+}
+
 Tick Stepper::take_intake(std::size_t index, const Track& heard, const Track& own, Tick stop) {
   Inflow& inflow = intake_[index];
   Raster& intake = inflow.ticks;
@@ -169,8 +177,8 @@ Tick Stepper::take_intake(std::size_t index, const Track& heard, const Track& ow
     // All that the block needs is taken, so that a long link's track is visited once for each frame.
     track->read(intake.to(), open_.to() - inflow.reach, [&](Track::Values values) {
       if (inflow.is_link && !values.empty()) values = fired_within(unpacked(values, unpacked_), inflow.hull);
-      inflow.is_link && !values.empty() ? intake.push_within(values, inflow.feed->senders)
-                                        : intake.push(values);
+      inflow.has_gaps && !values.empty() ? intake.push_within(values, inflow.feed->senders)
+                                         : intake.push(values);
       return true;
     });
   }

@@ -33,6 +33,7 @@ class Stepper {
   // That returns how far they can go.
   void take_logged(const Block& block);
   Tick take_intake(std::size_t index, const Track& heard, const Track& own, Tick stop);
+  void prefetch_intake() const;
 
   // Computes up to `stop`, within the open block.
   void run(Tick stop);
@@ -68,7 +69,8 @@ class Stepper {
     const Feed* feed;
     Tick reach;
     bool is_link;
-    NeuronRange hull;  // around a link's senders
+    bool has_gaps;     // between a link's senders
+    NeuronRange hull;  // around them
   };
 
   void open_block();
