@@ -110,7 +110,14 @@ Nanos Member::poll() {
     count_votes();
     if (is_member()) {
       allow_for_own_stall();
+      const bool led = reign_.has_value();
       next = poll_election();
+      if (!led && reign_) {
+        // A new leader's first proposals should share the sync of its ballot, and not wait for it.
+        count_votes();
+        apply_committed();
+        return poll_due_ = now_;
+      }
       next = std::min(next, reign_ ? poll_leader() : poll_follower());
     }
   }
