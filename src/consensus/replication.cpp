@@ -189,7 +189,7 @@ bool Member::should_hand_over() {
   if (now_ < reign_->poll_at && (!proposed || now_ < reign_->judged_at + kTickLength)) return false;
   reign_->judged_at = now_;
   const Nanos most_lag = std::max(patience_ / 10, kTickLength);
-  reign_->lag += (std::min(now_ - std::min(now_, reign_->poll_at), 3 * most_lag) - reign_->lag) / 8;
+  reign_->lag += (std::min(now_ - std::min(now_, reign_->poll_at), 3 * most_lag) - reign_->lag) / 16;
   if (reign_->lag < most_lag || now_ < may_hand_over_at_) return false;
   may_hand_over_at_ = now_ + kHandOverGap;
   return true;
