@@ -170,6 +170,20 @@ TEST(TakeOver, ByAChosenSuccessorWaitsForNoTurn) {
   EXPECT_EQ(cluster.leader(), 2);
 }
 
+TEST(TakeOver, CommitsItsFirstEntryAfterOneSync) {
+  constexpr Nanos kSync = 20 * kMillisecond;  // each takes up to half as long again
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    Cluster cluster(seed, 3);
+    cluster.workload.entry_every = kNever;
+    warm_up(cluster);
+    for (NodeId node = 0; node < 3; ++node) cluster[node].speed.sync = kSync;
+    cluster.log(0).hand_over(1);
+    cluster.workload.entry_every = kSecond;
+    cluster[0].wake();
+    EXPECT_TRUE(cluster.commits(1, kSync * 3 / 2 + 4 * kMillisecond)) << seed;
+  }
+}
+
 TEST(RoundTrip, IsNotLengthenedByAFewStallsButByASlowerNetwork) {
   consensus::RoundTrip round_trip;
   Nanos now = 0;
