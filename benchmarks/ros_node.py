@@ -11,7 +11,6 @@ import argparse
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 from pathlib import Path
 from typing import Any
@@ -63,35 +62,31 @@ class Robot:
         )
         self._publisher = self._node.create_publisher(type(self._message), "/senses", 5)
         self._node.create_subscription(JointState, "/commands", self._receive, 100)
+        self._executor = SingleThreadedExecutor()
+        self._executor.add_node(self._node)
         self.sent: list[float] = []
         self.commands: list[tuple[float, int, float]] = []  # when it came, its tick and its first value
 
     def drive(self, seconds: float, rate: float) -> None:
-        done = threading.Event()
-        listener = threading.Thread(target=self._listen, args=[done])
-        listener.start()
         began = time.monotonic()
         for number in range(1, round(seconds * rate)):
             # Its clock drifts against the run's, so that messages meet every phase of a tick.
-            time.sleep(max(began + 1.003 * number / rate - time.monotonic(), 0))
+            self._listen(began + 1.003 * number / rate)
             if isinstance(self._message, LaserScan):
                 self._message.ranges[0] = float(number)
             else:
                 self._message.position = [float(number)] * len(JOINTS)
             self.sent.append(self._now())
             self._publisher.publish(self._message)
-        time.sleep(0.1)
-        done.set()
-        listener.join()
+        self._listen(time.monotonic() + 0.1)
 
     def _now(self) -> float:
         return -1000 * (self._run.time_until(0) or 0)
 
-    def _listen(self, done: threading.Event) -> None:
-        executor = SingleThreadedExecutor()
-        executor.add_node(self._node)
-        while not done.is_set():
-            executor.spin_once(0.1)
+    def _listen(self, until: float) -> None:
+        """It never sleeps, so that its own waking is not held against the node."""
+        while time.monotonic() < until:
+            self._executor.spin_once(0)
 
     def _receive(self, command: Any) -> None:
         now, stamp = self._now(), command.header.stamp
@@ -122,9 +117,10 @@ def time_bare_ros(count: int, rate: float) -> None:
     executor.add_node(node)
     with subprocess.Popen([sys.executable, __file__, "--echo"]) as other:
         while len(times) < count:
-            time.sleep(1 / rate)
+            until = time.monotonic() + 1 / rate
             publisher.publish(JointState(name=JOINTS, position=[time.monotonic()] * len(JOINTS)))
-            executor.spin_once(0.5)
+            while time.monotonic() < until:
+                executor.spin_once(0)
         other.kill()
     node.destroy_node()
     show("a bare echo takes", 1000 * np.array(times))

@@ -1,5 +1,5 @@
-"""The node. One thread follows the run's clock and publishes commands. ROS's own takes in messages, and
-stops the robot when there are no commands to give, so that it does even while the first waits for the run.
+"""The node. One thread takes in messages and publishes commands, since two would wait for each other's GIL.
+Another stops the robot when there are no commands to give, even while the first waits for the run.
 """
 
 import contextlib
@@ -13,7 +13,6 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
-from rclpy.clock import Clock, ClockType
 from rclpy.duration import Duration
 from rclpy.exceptions import InvalidTopicNameException
 from rclpy.executors import SingleThreadedExecutor
@@ -29,6 +28,7 @@ from .table import Vector
 from .topics import ActuatorTopic, Qos, SensorTopic
 
 _WATCH_PERIOD_S = 0.01
+_AWAKE_S = 0.002  # before a command is due, since an idle core may take a millisecond to wake
 _LOOK_PERIOD_TICKS = 5  # at an actuator that is published less often
 _COMPLAINT_PERIOD_S = 5.0
 _LAST_WORDS = 5  # a subscriber that is not reliable may miss some
@@ -164,29 +164,35 @@ class Bridge:
         self._turn = 0  # the tick at whose beginning it last woke
         self._clock_state = "waiting"
         self._publishing = threading.Lock()
-        # A simulator's clock may stand still.
-        node.create_timer(_WATCH_PERIOD_S, self._watch, clock=Clock(clock_type=ClockType.STEADY_TIME))
+        self._executor = SingleThreadedExecutor()
+        self._executor.add_node(node)
 
     def serve(self, interrupted: Callable[[], bool]) -> None:
         """Until the run ends. However it leaves, the robot is told to stop. Raises RunError."""
-        executor = SingleThreadedExecutor()
-        executor.add_node(self._node)
         leaving = threading.Event()
 
-        def spin() -> None:
-            while not leaving.is_set():
-                executor.spin_once()
+        def watch() -> None:
+            while not leaving.wait(_WATCH_PERIOD_S):
+                self._watch()
 
         with ThreadPoolExecutor(1) as thread:
-            spinning = thread.submit(spin)
+            watching = thread.submit(watch)
             try:
-                while not (interrupted() or spinning.done()) and self._follow_clock():
-                    pass
+                while not (interrupted() or watching.done()) and self._follow_clock():
+                    for subscriber in self._subscribers:
+                        subscriber.fill_silence()
             finally:
                 leaving.set()
-                spinning.exception()
+                watching.exception()
                 self._leave()
-        spinning.result()
+        watching.result()
+
+    def _take_messages(self, seconds: float, awake_s: float = 0) -> None:
+        """For that long. It does not sleep in the last `awake_s`."""
+        until = time.monotonic() + seconds
+        self._executor.spin_once(0)  # also when it is behind
+        while (left := until - time.monotonic()) > 0:
+            self._executor.spin_once(max(left - awake_s, 0))
 
     def _follow_clock(self) -> bool:
         """Publishes the next commands when they are due. False once the run has ended."""
@@ -200,7 +206,7 @@ class Bridge:
         turn = max(min([tick + _LOOK_PERIOD_TICKS, *turns]), tick)
         due = [each for each, own in zip(self._publishers, turns) if own <= turn]
         unprepared = [each for each in self._publishers if not each.prepare_for(turn)]
-        time.sleep(min(max(self._run.time_until(turn) or 0, 0), _WATCH_PERIOD_S))
+        self._take_messages(min(self._run.time_until(turn) or 0, _WATCH_PERIOD_S), _AWAKE_S if due else 0)
         for publisher in unprepared:
             publisher.prepare_newest()
         with self._publishing:
@@ -216,7 +222,7 @@ class Bridge:
             return False
         if self._clock_state == "running":
             self._clock_state = "halted"
-        time.sleep(_WATCH_PERIOD_S)
+        self._take_messages(_WATCH_PERIOD_S)
         return True
 
     def _state(self) -> str:
@@ -235,8 +241,6 @@ class Bridge:
             for publisher in self._publishers if state != "running" else ():
                 publisher.publish_safe()
         self._tell(state)
-        for subscriber in self._subscribers:
-            subscriber.fill_silence()
 
     def _tell(self, state: str) -> None:
         if state != self._told:
