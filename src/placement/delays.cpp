@@ -77,10 +77,11 @@ std::vector<double> sample_delays(const std::vector<NodeSpec>& nodes) {
   return delays;
 }
 
-// Nodes are surveyed while they are idle. Under load, round trips were two fifths longer and their tails more
-// so. See journal/the-sensors-path.md.
+// Nodes are surveyed while they are idle, and round trips are longer under load. With a greater share, seats
+// go to the poorest machines, which are idle for that reason. See journal/the-sensors-path.md.
 double computing_member_ms(const std::vector<NodeSpec>& nodes) {
-  return usual_conditions(nodes).value_or(Conditions{}).round_trip_ms;
+  constexpr double kLongerUnderLoad = 0.4;
+  return kLongerUnderLoad * usual_conditions(nodes).value_or(Conditions{}).round_trip_ms;
 }
 
 }  // namespace myelin

@@ -548,7 +548,7 @@ TEST(Members, AreNearTheSensorsAndEachOther) {
 TEST(Members, AreOnIdleNodesEvenIfThoseAreALittleFurtherAway) {
   std::vector<NodeSpec> nodes = equal_nodes(5);
   for (NodeSpec& node : nodes) node.conditions = {.round_trip_ms = 3, .tail_ms = 4, .from_command_ms = 5};
-  for (const NodeId near : {0, 1}) nodes[near].conditions.from_command_ms = 2;
+  for (const NodeId near : {0, 1}) nodes[near].conditions.from_command_ms = 2.8;
   Model model = equal_modules(1);
   model.modules[0].nodes = {"n0", "n1"};
   EXPECT_THAT(plan_as_surveyed(model, nodes).members, testing::UnorderedElementsAre(2, 3, 4));
