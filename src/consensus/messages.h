@@ -147,7 +147,9 @@ using Body = std::variant<Prepare, Promise, Append, Status, Resign>;
 struct Message {
   Sender sender;
   Body body;
-  MYELIN_FIELDS(sender, body)
+  std::uint64_t serial = 0;  // from 1 for each receiver, on the urgent channel
+  bool in_packet = false;
+  MYELIN_FIELDS(sender, body, serial, in_packet)
 };
 
 Bytes encode_message(const Message& message);
