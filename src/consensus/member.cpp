@@ -55,10 +55,6 @@ void Member::receive(NodeId from, ByteView bytes) {
   Message message = decode_message(bytes, options_.nodes);
   if (!takes_part()) return;
   now_ = host_.now();
-  for (Message& due : contacts_[from].inbox.add(std::move(message))) handle(from, due);
-}
-
-void Member::handle(NodeId from, Message& message) {
   const std::uint64_t epoch = message.sender.epoch.number;
   note_sender(from, std::move(message.sender));
   if (epoch < log_.epoch.number) return send_status(from);
@@ -144,14 +140,9 @@ void Member::send(NodeId to, Body body, Channel channel) {
                 .commit = log_.commit,
                 .sent_at = now_,
                 .written_off = written_off()};
-  Contact& contact = contacts_[to];
+  const Contact& contact = contacts_[to];
   if (contact.heard_at) sender.echo = contact.last.sent_at + (now_ - *contact.heard_at);
-  const bool is_urgent = channel == Channel::kUrgent;
-  Message message{std::move(sender), std::move(body), is_urgent ? ++contact.serial : 0};
-  Bytes bytes = encode_message(message);
-  message.in_packet = is_urgent && bytes.size() <= kMostBytesSentAhead && user_.wants_packets();
-  if (message.in_packet) user_.send_packet(to, encode_message(message));
-  user_.send(to, channel, std::move(bytes));
+  user_.send(to, channel, encode_message({std::move(sender), std::move(body)}));
 }
 
 void Member::send_to_members(const Body& body) {

@@ -6,7 +6,6 @@
 
 #include "consensus/catch_up.h"
 #include "consensus/log_writer.h"
-#include "consensus/resequencer.h"
 #include "consensus/round_trip.h"
 
 namespace myelin::consensus {
@@ -52,8 +51,6 @@ class Member final : public ReplicatedLog {
     Sender last;
     std::optional<Nanos> heard_at;
     RoundTrip round_trip;
-    std::uint64_t serial = 0;  // of the last message to it
-    Resequencer inbox;
     LogIndex synced = 0;         // committed entries that it is known to have had on disk
     CatchUpAllowance allowance;  // outlasts a reign
   };
@@ -102,7 +99,6 @@ class Member final : public ReplicatedLog {
 
   // member.cpp
   void start(LoadedLog loaded);
-  void handle(NodeId from, Message& message);
   void note_sender(NodeId from, Sender sender);
   std::vector<NodeId> written_off() const;
   bool is_written_off(NodeId node) const { return contains(written_off(), node); }

@@ -147,9 +147,7 @@ using Body = std::variant<Prepare, Promise, Append, Status, Resign>;
 struct Message {
   Sender sender;
   Body body;
-  std::uint64_t serial = 0;  // from 1 for each receiver, on the urgent channel
-  bool in_packet = false;
-  MYELIN_FIELDS(sender, body, serial, in_packet)
+  MYELIN_FIELDS(sender, body)
 };
 
 Bytes encode_message(const Message& message);

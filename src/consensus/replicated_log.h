@@ -24,9 +24,6 @@ class LogUser {
   virtual void restore(LogIndex next, ByteView snapshot) = 0;
   // For ReplicatedLog::receive on that node.
   virtual void send(NodeId to, Channel channel, Bytes message) = 0;
-  // Whether small messages should also go in a packet, which may be lost or overtaken.
-  virtual bool wants_packets() const { return false; }
-  virtual void send_packet(NodeId /*to*/, Bytes /*message*/) {}
 };
 
 struct LogOptions {

@@ -87,20 +87,6 @@ void InputLogMember::send(NodeId to, Channel channel, Bytes message) {
   context_.send(to, msg::Consensus{std::move(message)}, channel);
 }
 
-// On a fast network a seal has time to wait for a connection.
-bool InputLogMember::wants_packets() const {
-  const Blueprint& run = *context_.run;
-  return run.options.paced && !run.model.sensors.empty() && context_.running() && run.plan.one_way_ms > 0.5;
-}
-
-void InputLogMember::send_packet(NodeId to, Bytes message) {
-  const Blueprint& run = *context_.run;
-  const std::shared_ptr<TickHost> ticks = context_.host.tick_host();
-  ticks->send(to,
-              encode_envelope({run.id, msg::Consensus{std::move(message)}, run.generation, run.own_nodes()}));
-  ticks->flush();
-}
-
 void InputLogMember::receive(NodeId from, msg::Reports& reports) {
   if (seat_) seat_->coordinator.receive(from, reports);
 }

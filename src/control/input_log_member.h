@@ -55,8 +55,6 @@ class InputLogMember final : private LogUser {
   void apply(LogIndex index, ByteView entry) override;
   void restore(LogIndex next, ByteView snapshot) override;
   void send(NodeId to, Channel channel, Bytes message) override;
-  bool wants_packets() const override;
-  void send_packet(NodeId to, Bytes message) override;
 
   void follow_membership();
   void end_chunk();

@@ -54,8 +54,7 @@ void Scheduler::add_samples(std::uint32_t sensor, const Raster& sealed, Tick old
 
 bool Scheduler::receive(Peer from, ByteView datagram) {
   const Envelope envelope = decode_envelope(datagram);
-  if (envelope.run != context_->run->id || std::holds_alternative<msg::Consensus>(envelope.message))
-    return false;
+  if (envelope.run != context_->run->id) return false;
   if (!is_client(from) && envelope.generation != context_->run->generation) return false;
   check_feeds(*context_->run, envelope.message, false);
   receive(from, envelope.message);
