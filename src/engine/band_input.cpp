@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/knob.h"
+
 namespace myelin::engine {
 
 void BandInput::add(const Bundle& bundle, std::span<const InputChannels::Origin> origins) {
@@ -75,8 +77,31 @@ void BandInput::plan_channels() {
   std::ranges::stable_sort(feeds_, {}, [](const Feed& feed) { return feed.strip.waiting; });
 }
 
+// Each of these would otherwise be a miss that waits for the one before.
+void BandInput::prefetch_index() const {
+  Burst burst;
+  burst.add(feeds_.data(), feeds_.size());
+  burst.add(channels_.data(), channels_.size());
+  for (const WaitingSynapses& waiting : waiting_) burst.add(&waiting, 1);
+  burst.fetch();
+  for (const Channel& channel : channels_) {
+    burst.add(channel.first, 1);
+    burst.add(channel.waiting.data(), channel.waiting.size());
+  }
+  for (const WaitingSynapses& waiting : waiting_) {
+    burst.add(&waiting.bundle->targets, 1);
+    burst.add(&waiting.bundle->gain, 1);
+    burst.add(&waiting.bundle->weights, 1);
+    waiting.words.prefetch_index(burst);
+    waiting.subrows.prefetch_index(burst);
+  }
+  burst.fetch();
+}
+
 void BandInput::admit(Step first, std::uint32_t steps, Step ago) {
   constexpr std::size_t kSpikesWorthPrefetching = 128;
+  static const int index = knob("K_INDEX", 1);
+  if (index + leaves_cache_ > 1) prefetch_index();
   thread_local std::vector<Arrival> room;
   if (room.size() < feeds_.size() * steps) room.resize(feeds_.size() * steps);
   // With no branch on what they find, the searches overlap.

@@ -16,7 +16,8 @@ class alignas(kCacheLine) BandInput {
       : lags_(lags),
         band_(band),
         own_(layout.own_among(layout.slots_of_bands(band, band + 1))),
-        steps_(layout.module().steps) {}
+        steps_(layout.module().steps),
+        leaves_cache_(layout.has_wide_bands()) {}
 
   // As in InputChannels.
   void add(const Bundle& bundle, std::span<const InputChannels::Origin> origins);
@@ -55,6 +56,7 @@ class alignas(kCacheLine) BandInput {
   };
 
   std::uint32_t strip_of(const Bundle& bundle) const { return band_ - bundle.first_strip; }
+  void prefetch_index() const;
   Channel& channel_for(const Inflow& inflow);
   WaitingSynapses& waiting_for(const Inflow& inflow);
 
@@ -62,6 +64,7 @@ class alignas(kCacheLine) BandInput {
   std::uint32_t band_;
   NeuronRange own_;
   std::uint32_t steps_;  // in a tick
+  bool leaves_cache_;    // between rounds
   std::vector<Inflow> inflows_;
   std::vector<Channel> channels_;
   std::deque<WaitingSynapses> waiting_;

@@ -14,8 +14,7 @@ void copy_slots(NeuronRange slots, const CellState& from, CellState& to) {
 
 BandStates::BandStates(CellState& whole, const SlotLayout& layout, unsigned threads)
     : whole_(whole), width_(layout.band_width()), first_band_(layout.own_bands().first) {
-  if (threads == 1 || layout.module().steps == 1 || layout.own_bands().size() == 1 ||
-      width_ > kWidestBand / 2)
+  if (threads == 1 || layout.module().steps == 1 || layout.own_bands().size() == 1 || layout.has_wide_bands())
     return;
   if (knob("K_APART", 1) == 0) return;
   for (std::uint32_t band = first_band_; band < layout.own_bands().last; ++band) {

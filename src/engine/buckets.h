@@ -62,6 +62,10 @@ class Buckets {
   }
 
   // In a large module all this has left the cache since the last round.
+  void prefetch_index(Burst& burst) const {
+    burst.add(ends_.data(), ends_.size());
+    burst.add(links_.data(), links_.size());
+  }
   void prefetch_for_pushes(std::uint32_t step) const {
     constexpr std::size_t kLikeliestSteps = 128;
     if (links_.empty()) return;

@@ -44,7 +44,7 @@ DelayDraw::DelayDraw(const Projection& projection) {
   for (std::int64_t word = 0; word <= UINT32_MAX; word += 1 << kGuideShift)
     guide.push_back(std::ranges::lower_bound(last_words, word) - last_words.begin());
   const double error =
-      kept > 0 ? 1.5e-4 * normal.sd + 4e-7 * (std::abs(normal.mean) + projection.max_delay) : 1;
+      kept > 0 ? 1.2e-5 * normal.sd + 4e-7 * (std::abs(normal.mean) + projection.max_delay) : 1;
   curve_ = Curve(normal.mean - projection.min_delay, normal.sd, projection.max_delay - projection.min_delay,
                  too_short, kept, error);
   tables_ = tables;

@@ -17,7 +17,7 @@ class DelayDraw {
     float longest;
     float too_short;  // the chance of a delay that is drawn again for that reason,
     float kept;       // and of one that is not drawn again
-    float error;      // of a delay that is worked out from these, at most
+    float error;      // of a delay that is worked out from these, at most, for each halving of its tail
   };
 
   DelayDraw() = default;

@@ -12,9 +12,9 @@ HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
 // It may fuse multiplies with adds, since no result depends on the last bits.
-HWY_INLINE Floats polynomial(const std::array<float, 7>& terms, Floats x) {
+HWY_INLINE Floats polynomial(const auto& terms, Floats x) {
   Floats sum = splat(terms[0]);
-#pragma GCC unroll 6
+#pragma GCC unroll 8
   for (std::size_t at = 1; at < terms.size(); ++at) sum = hn::MulAdd(sum, x, splat(terms[at]));
   return sum;
 }
@@ -22,8 +22,9 @@ HWY_INLINE Floats polynomial(const std::array<float, 7>& terms, Floats x) {
 // Chebyshev fits: of log2(1 + x), and of how many deviations leave a normal tail of 2^-(x + 2)^2.
 inline constexpr std::array kLogarithm = {-0.024568535F, 0.11761308F, -0.27269756F,  0.45450849F,
                                           -0.71731278F,  1.4424535F,  2.4434387e-06F};
-inline constexpr std::array kDeviationsOfTail = {-0.0020396215F, 0.0061300485F, -0.011232915F, 0.027514356F,
-                                                 -0.077991068F,  1.4091574F,    1.534108F};
+inline constexpr std::array kDeviationsOfTail = {-0.00039238718F, 0.0012038121F, -0.0018751617F,
+                                                 0.0039629885F,   -0.010819791F, 0.028638874F,
+                                                 -0.078215568F,   1.4090103F,    1.5341215F};
 inline constexpr float kLeastFittedTail = 0x1p-10F;
 
 std::uint32_t* estimate(DelayDraw::Curve curve, const std::uint32_t* words, std::uint32_t size,
@@ -43,7 +44,8 @@ std::uint32_t* estimate(DelayDraw::Curve curve, const std::uint32_t* words, std:
                   splat(0), splat(curve.longest));
     const Floats rounded = delay + splat(kRounder);
     hn::StoreU(hn::BitCast(kWord, rounded) & hn::Set(kWord, UINT16_MAX), kWord, delays + at);
-    const Mask close = hn::Abs(delay - (rounded - splat(kRounder))) > splat(0.5F - curve.error);
+    const Mask close = hn::Abs(delay - (rounded - splat(kRounder))) >
+                       hn::NegMulAdd(halvings, splat(curve.error), splat(0.5F));
     unsure = append_lanes(hn::Or(close, tail < splat(kLeastFittedTail)), at, unsure);
   }
   return unsure;

@@ -46,6 +46,7 @@ class SlotLayout {
   std::uint32_t slots() const { return first_slots_.back(); }
   std::uint32_t bands() const { return bands_; }
   std::uint32_t band_width() const { return band_width_; }
+  bool has_wide_bands() const { return band_width_ > kWidestBand / 2; }
   // Of the bands from `first` up to `last`.
   NeuronRange slots_of_bands(std::uint32_t first, std::uint32_t last) const {
     return {std::min(first * band_width_, slots()), std::min(last * band_width_, slots())};

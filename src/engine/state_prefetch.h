@@ -2,20 +2,14 @@
 
 #include <cstddef>
 
-#include "base/knob.h"
-
 namespace myelin::engine {
 
 // For each line of a loop through the neurons' state. It looks as far ahead as suits the calling thread.
 class StatePrefetch {
  public:
-  // While one exists, the thread looks less far. A page past a narrow band is much of the next one, which
-  // another core would have to fetch back in every step.
+  // While one exists, the thread may look less far. A page would be much of a narrow band.
   struct Nearby {
-    Nearby() {
-      static const std::size_t few = knob("K_AHEAD", 0);
-      of_thread() = few;
-    }
+    explicit Nearby(bool narrow) { of_thread() = narrow ? kFewLines : kPage; }
     Nearby(const Nearby&) = delete;
     ~Nearby() { of_thread() = kPage; }
   };

@@ -70,6 +70,7 @@ class WaitingSubrows {
     return age < lives_[tile].steps ? sizes_[tile * span_ + age] : kNone;
   }
 
+  void prefetch_index(Burst& burst) const { burst.add(lives_.data(), lives_.size()); }
   // Each tile has them in another cache line, which the processor cannot foresee.
   void prefetch_sizes(Step first, std::uint32_t steps, Burst& burst) const;
 

@@ -144,21 +144,18 @@ bool Crew::try_share(std::uint64_t loop, std::size_t share) {
   return true;
 }
 
-// A seat has the same run of shares in every loop, which keeps their data in its cache. In case they do not
-// all fit, it starts with the one that it did last. It then takes others' from their ends. Returns how many
-// it did.
+// A seat has the same run of shares in every loop, which keeps their data in its cache. It then takes others'
+// from their ends. Returns how many it did.
 unsigned Crew::work(std::uint64_t loop, unsigned seat, bool own) {
   const std::size_t shares = loop & kShareMask;
   const unsigned seats = std::max(wanted_.load(), seat) + 1;
   const std::size_t first = (shares * seat + seats - 1) / seats;
   const std::size_t last = (shares * (seat + 1) + seats - 1) / seats;
-  static const bool turns = knob("K_TURNS", 1) != 0;
-  const bool rising = (!turns || loop / (kShareMask + 1) % 2 == 0) == own;
   const std::size_t from = own ? first : last;
   const std::size_t count = own ? last - first : shares - (last - first);
   unsigned done = 0;
   for (std::size_t each = 0; each < count; ++each) {
-    const std::size_t share = from + (rising ? each : count - 1 - each);
+    const std::size_t share = from + (own ? each : count - 1 - each);
     done += try_share(loop, share < shares ? share : share - shares) ? 1 : 0;
   }
   return done;
