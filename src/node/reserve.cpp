@@ -1,5 +1,7 @@
 #include "node/reserve.h"
 
+#include <utility>
+
 #include "node/computation.h"
 #include "store/inherited_blocks.h"
 
@@ -35,20 +37,19 @@ void Reserve::prune(bool memory_is_short) {
   for (const CheckpointPtr& base : {pages_.whole_by(tail_, settled), pages_.target()}) {
     if (!base) continue;
     tail_.prune(base->tick, kMaxTick);
-    if (!memory_is_short && tail_.bytes() < kMostTailBytes) return;
+    if (!memory_is_short && tail_.bytes() < 2 * kMostTailBytes) return;
   }
   tail_.prune(settled, kMaxTick);
 }
 
 void Reserve::poll(bool memory_is_short) {
   prune(memory_is_short);
-  // Only a holder that is asked keeps old pages, so it is always the same. One that only stores has time.
-  const std::vector<Holder>& holders = context_.placement.holders[module_];
-  pages_.fetch_from(holders[holders[0].computes ? 1 : 0].node);
   pages_.poll(tail_, !memory_is_short, std::nullopt);
-  // In turns, which shares the cost and keeps a connection open to each.
-  const auto slot = static_cast<std::size_t>(module_ + tail_.end() / kChunkTicks) % 2;
-  fetcher_.fetch_from(holders[slot].node);
+  // In turns, which shares the cost and keeps a connection open to each. A turn ends once a checkpoint has
+  // come, or both might send it.
+  const Tick newest = tail_.checkpoints().back()->tick;
+  if (std::exchange(newest_checkpoint_, newest) != newest) source_slot_ = 1 - source_slot_;
+  fetcher_.fetch_from(context_.placement.holders[module_][source_slot_].node);
   fetcher_.poll(tail_, {.role = HolderRole::kExtra,
                         .computes = false,
                         .tail = state_of_tail(context_, tail_),

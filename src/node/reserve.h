@@ -34,6 +34,8 @@ class Reserve {
   Tail tail_;
   StateAssembly pieces_;
   TailFetcher fetcher_{context_, module_};
+  std::size_t source_slot_ = module_ % 2;
+  Tick newest_checkpoint_ = -1;
   PageStore pages_;
   const bool learns_ = learns(*context_.run, module_);
 };

@@ -73,29 +73,30 @@ std::size_t next_piece(const Checkpoint& checkpoint, std::size_t received) {
 
 std::optional<msg::StatePiece> StateAssembly::add(NodeId from, const msg::StatePiece& piece) {
   if (is_receipt(piece)) return std::nullopt;
+  auto& [tick, size, state] = begun_[from];
   if (piece.offset == 0) {
-    from_ = from;
-    tick_ = piece.tick;
-    size_ = piece.size;
-    state_.clear();
-    state_.reserve(size_);
+    tick = piece.tick;
+    size = piece.size;
+    state.clear();
+    state.reserve(size);
   }
   msg::StatePiece receipt{piece.module, piece.tick, piece.size};
-  if (from != from_ || piece.tick != tick_ || piece.size != size_) return receipt;
-  if (piece.offset < state_.size()) return std::nullopt;
-  if (piece.offset == state_.size()) append(state_, piece.bytes);
-  receipt.offset = static_cast<std::uint32_t>(state_.size());
+  if (piece.tick != tick || piece.size != size) return receipt;
+  if (piece.offset < state.size()) return std::nullopt;
+  if (piece.offset == state.size()) append(state, piece.bytes);
+  receipt.offset = static_cast<std::uint32_t>(state.size());
   return receipt;
 }
 
 bool StateAssembly::complete(NodeId from, msg::Shipment& shipment) {
   if (!shipment.pieced) return true;
   CheckpointPtr& last = shipment.checkpoints.back();
-  if (from != from_ || last->tick != tick_ || state_.size() + last->state.size() != size_) return false;
-  StateAssembly taken = std::exchange(*this, {});
-  append(taken.state_, last->state);
+  auto& [tick, size, state] = begun_[from];
+  if (last->tick != tick || state.size() + last->state.size() != size) return false;
+  append(state, last->state);
   last = std::make_shared<Checkpoint>(
-      Checkpoint{last->module, last->tick, last->digest, std::move(taken.state_), last->pages});
+      Checkpoint{last->module, last->tick, last->digest, std::move(state), last->pages});
+  begun_.clear();
   return true;
 }
 

@@ -38,10 +38,13 @@ class StateAssembly {
   bool complete(NodeId from, msg::Shipment& shipment);
 
  private:
-  NodeId from_ = kNoNode;
-  Tick tick_ = 0;
-  std::size_t size_ = 0;
-  Bytes state_;
+  struct Begun {
+    Tick tick = -1;
+    std::size_t size = 0;
+    Bytes state;
+  };
+  // By sender. Two that shared one would make each other begin again without end.
+  std::map<NodeId, Begun> begun_;
 };
 
 // Adds what fits. False if the shipment has another past than the tail.

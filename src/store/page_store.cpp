@@ -184,9 +184,11 @@ void PageStore::fetch(bool trickles) {
     if (!target_ || page < sweep_start(*target_) || page > target_->tick || has(page)) fetcher.give_up();
   }
   std::size_t page = 0;
-  for (FileFetcher& fetcher : fetchers_) {
-    // Blocks trickle behind the pages, so those go one at a time.
-    const bool is_used = target_ && (!trickles || &fetcher == &fetchers_.front());
+  const Homes holders = context_.placement.staying(module_);
+  for (std::size_t index = 0; FileFetcher & fetcher : fetchers_) {
+    // Blocks trickle behind the pages, so each holder sends one at a time.
+    const bool is_used = target_ && (!trickles || index < holders.size());
+    if (is_used && trickles) fetcher.fetch_from(holders[index++]);
     for (; is_used && !fetcher.wanted() && !fetcher.on_disk() && page < target_->pages.size(); ++page) {
       const FileId id = page_of(context_.run->options, *target_, page);
       if (!has(id) && std::ranges::count(fetchers_, std::optional(id), &FileFetcher::wanted) == 0)

@@ -102,6 +102,33 @@ TEST_F(ShipperTest, ALargeCheckpointGoesInSmallPiecesAndCountsOnlyIfAllCome) {
   }
 }
 
+TEST_F(ShipperTest, ALargeCheckpointArrivesThoughTwoHoldersSendIt) {
+  Tail tail = Tail::at_first_tick(0, 0);
+  tail.extend(testing::block_at(0));
+  Checkpoint checkpoint = *testing::checkpoint_at(kBlockTicks);
+  checkpoint.state.resize(3'000'000, 7);
+  tail.add(std::make_shared<Checkpoint>(checkpoint));
+  std::array<Shipper, 2> shippers{Shipper(context), Shipper(context)};
+  for (Shipper& shipper : shippers) shipper.receive(1, {.module = 0, .from = 0});
+  StateAssembly assembly;
+  CheckpointPtr arrived;
+  run_for(kSecond, [&] {
+    for (NodeId holder = 0; holder < shippers.size() && !arrived; ++holder) {
+      shippers[holder].poll(tail, 0);
+      for (auto& [to, message] : std::exchange(sent, {})) {
+        if (auto* shipment = std::get_if<msg::Shipment>(&message)) {
+          if (shipment->pieced && assembly.complete(holder, *shipment))
+            arrived = shipment->checkpoints.back();
+        } else if (const auto receipt = assembly.add(holder, std::get<msg::StatePiece>(message))) {
+          shippers[holder].receive(1, *receipt);
+        }
+      }
+    }
+  });
+  ASSERT_TRUE(arrived);
+  EXPECT_TRUE(arrived->state == checkpoint.state);
+}
+
 TEST_F(ShipperTest, ALargeCheckpointArrivesThoughFewMessagesInARowDo) {
   Tail tail = Tail::at_first_tick(0, 0);
   tail.extend(testing::block_at(0));
