@@ -40,8 +40,9 @@ class Published {
     owned_ = std::move(object);
     reclaim();
   }
+  bool is_being_read() const { return readings_ != 0; }
   void reclaim() {
-    if (!replaced_.empty() && readings_ == 0) replaced_.clear();
+    if (!replaced_.empty() && !is_being_read()) replaced_.clear();
   }
 
  private:

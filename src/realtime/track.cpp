@@ -2,21 +2,9 @@
 
 namespace myelin {
 
-Track::Store::Store(Tick from, std::size_t ticks, std::size_t room)
-    : first(from),
-      to(from),
-      ends(ticks + 1),
-      capacity(room),
-      values(std::make_unique_for_overwrite<std::uint32_t[]>(room + 1)) {}
-
-bool Track::Store::has_room(Tick tick, std::size_t count) const {
-  return tick - first + 1 < std::ssize(ends) && ends[to - first] + count <= capacity;
-}
-
-void Track::Store::push(Values more) {
+void Track::Store::push(Values kept) {
   const Tick tick = to;
-  std::ranges::copy(more, &values[ends[tick - first]]);
-  ends[tick - first + 1] = ends[tick - first] + more.size();
+  ticks[tick - first] = kept;
   to.store(tick + 1, std::memory_order_release);
 }
 
@@ -44,23 +32,55 @@ void Track::pad_to(Tick end) {
   end_at(end, end - quiet().first);
 }
 
+void Track::renew_store() {
+  constexpr std::size_t kLeastTicks = 128;
+  auto fresh = std::make_unique<Store>(from(), 2 * (to() - from()) + kLeastTicks);
+  if (Store* const full = store_.latest()) {
+    for (Tick tick = from(); tick < full->to; ++tick) fresh->push(full->at(tick));
+    // Without the rest of the last, so that those of a burst are freed even if few values follow.
+    fresh->segments = std::move(full->segments);
+  }
+  store_.publish(std::move(fresh));
+}
+
+// One whose ticks have been dropped is used again, since fresh memory is slow to touch.
+void Track::add_segment(std::size_t tick_size) {
+  constexpr std::size_t kTicksInSegment = 16;
+  constexpr std::size_t kLeastSpare = 256;
+  constexpr std::size_t kMostSpare = 256 << 10;
+  Store& latest = *store_.latest();
+  std::vector<Segment>& segments = latest.segments;
+  if (!segments.empty()) segments.back().to = latest.to;
+  const std::size_t spare = std::clamp(kTicksInSegment * tick_size, kLeastSpare, kMostSpare);
+  Segment next{.capacity = tick_size + spare};
+  // In this order, a reader is either counted or sees the new oldest tick.
+  latest.oldest = from();
+  if (!store_.is_being_read()) {
+    const auto wanted = std::ranges::upper_bound(segments, from(), {}, &Segment::to);
+    const auto suits = [&](const Segment& old) {
+      return old.capacity >= tick_size + spare / 4 && old.capacity <= tick_size + 4 * spare;
+    };
+    if (const auto old = std::find_if(segments.begin(), wanted, suits); old != wanted)
+      next = {std::move(old->values), old->capacity};
+    segments.erase(segments.begin(), wanted);
+  }
+  if (!next.values) next.values = std::make_unique_for_overwrite<std::uint32_t[]>(next.capacity);
+  latest.unused = {next.values.get(), next.capacity};
+  segments.push_back(std::move(next));
+}
+
 // After the quiet ticks.
 void Track::store(Values values) {
   store_.reclaim();
-  const Store* const full = store_.latest();
-  if (full == nullptr || !full->has_room(to(), values.size())) {
-    constexpr std::size_t kLeast = 128;
-    const Tick stored_to = quiet().first;
-    const std::size_t kept =
-        from() < stored_to ? full->ends[stored_to - full->first] - full->ends[from() - full->first] : 0;
-    auto larger =
-        std::make_unique<Store>(from(), 2 * (to() - from()) + kLeast, 2 * (kept + values.size()) + kLeast);
-    for (Tick tick = from(); tick < stored_to; ++tick) larger->push(full->at(tick));
-    store_.publish(std::move(larger));
-  }
+  if (const Store* const last = store_.latest();
+      last == nullptr || to() - last->first >= std::ssize(last->ticks))
+    renew_store();
   Store& latest = *store_.latest();
+  if (latest.unused.size() < values.size()) add_segment(values.size());
   while (latest.to < to()) latest.push({});
-  latest.push(values);
+  std::ranges::copy(values, latest.unused.begin());
+  latest.push(latest.unused.first(values.size()));
+  latest.unused = latest.unused.subspan(values.size());
   end_at(to() + 1, 0);
 }
 

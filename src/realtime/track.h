@@ -22,7 +22,7 @@ class alignas(64) Track {
     const auto [quiet_from, quiet_to] = quiet();
     if (tick < quiet_from) {
       const auto store = store_.read();
-      if (!store || tick < store->first) return;
+      if (!store || tick < store->oldest) return;
       for (const Tick end = std::min<Tick>(stop, store->to); tick < end; ++tick) {
         if (!visit(store->at(tick))) return;
       }
@@ -50,18 +50,25 @@ class alignas(64) Track {
   void drop_before(Tick tick);
 
  private:
-  // It never moves. When it is full, another takes the ticks that are still wanted.
+  // The values of some successive ticks. They never move: copying all that a large module keeps would hold it
+  // up for a hundred ticks.
+  struct Segment {
+    std::unique_ptr<std::uint32_t[]> values;  // not a vector, which would touch all its pages
+    std::size_t capacity = 0;
+    Tick to = INT64_MAX;  // once it is full
+  };
+  // When its list of ticks is full, another takes the segments, and the ticks that are still wanted.
   struct Store {
-    Store(Tick from, std::size_t ticks, std::size_t room);
-    Values at(Tick tick) const { return {&values[ends[tick - first]], &values[ends[tick - first + 1]]}; }
-    bool has_room(Tick tick, std::size_t count) const;
-    void push(Values more);
+    Store(Tick from, std::size_t room) : first(from), oldest(from), to(from), ticks(room) {}
+    Values at(Tick tick) const { return ticks[tick - first]; }
+    void push(Values kept);
 
     const Tick first;
+    std::atomic<Tick> oldest;  // the segments of earlier ticks may be reused
     std::atomic<Tick> to;
-    std::vector<std::size_t> ends;
-    const std::size_t capacity;
-    const std::unique_ptr<std::uint32_t[]> values;  // not a vector, which would touch all its pages
+    std::vector<Values> ticks;
+    std::span<std::uint32_t> unused;  // of the last segment
+    std::vector<Segment> segments;
   };
 
   // The newest ticks, if they are empty, are in no store. So a null message touches one line of memory.
@@ -72,6 +79,8 @@ class alignas(64) Track {
   }
   void end_at(Tick end, Tick quiet_ticks);
   void store(Values values);
+  void renew_store();
+  void add_segment(std::size_t tick_size);
 
   std::atomic<Tick> quiet_ = 0;  // their end and their number, which must be read together
   std::atomic<Tick> from_ = INT64_MAX;

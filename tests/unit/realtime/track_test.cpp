@@ -39,6 +39,27 @@ TEST(Track, HasNothingUntilItIsResetAndAfterItIsClosed) {
   EXPECT_EQ(track.end_from(20), 20);
 }
 
+// A large module keeps tens of MB, and would stall for as long as it took to copy them.
+TEST(Track, NeverMovesTheValuesThatItKeeps) {
+  constexpr Tick kKept = 600;
+  Track track;
+  track.reset(0);
+  const auto place_of = [&](Tick tick) {
+    const std::uint32_t* place = nullptr;
+    track.read(tick, tick + 1,
+               [&](Track::Values values) { return place = values.empty() ? nullptr : values.data(); });
+    return place;
+  };
+  std::vector<const std::uint32_t*> places;
+  for (Tick tick = 0; tick < 5000; ++tick) {
+    track.push(values_of(tick));
+    places.push_back(place_of(tick));
+    track.drop_before(tick - kKept);
+    ASSERT_EQ(place_of(track.from()), places[track.from()]) << tick;
+    ASSERT_EQ(read_and_check(track, track.from(), track.from() + 1), 1);
+  }
+}
+
 TEST(Track, AReaderThatStallsHoldsNobodyUpAndStillReadsWhatItBegan) {
   Track track;
   track.reset(0);
