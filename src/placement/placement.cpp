@@ -69,6 +69,12 @@ double least_memory(const NodeSpec& one, const NodeSpec& other) {
 // other and take cores. So they must gain a larger share of the pace than they add to those.
 Problem with_best_timetable(Problem problem, const std::vector<Pair>& homes) {
   const std::vector<NodeId> holders = nodes_in(homes);
+  // With no network, and other modules to fill a thread's waits, only the cores count. See
+  // journal/uneven-brains.md.
+  std::size_t threads = 0;
+  for (const NodeId node : holders) threads += problem.nodes[node].threads;
+  problem.options.departures = 1;
+  if (problem.options.one_way_ms == 0 && homes.size() * problem.copies > threads) return problem;
   const auto price = [&](std::uint32_t departures) {
     problem.options.departures = departures;
     const Arrangement arrangement(problem, homes, holders);

@@ -12,6 +12,9 @@ using Kind = Task::Kind;
 constexpr std::int64_t kSendersLead = 7;
 // A thread would rather go on with neurons that it has in cache, unless others are far behind.
 constexpr std::int64_t kLoyalty = 3;
+// With no deadline and no network, only the threads' time counts, and a tick takes a third more in another
+// cache.
+constexpr std::int64_t kUnhurriedLoyalty = 40;
 // A module that is most of its node's work has to keep the threads busy by itself. So its tick opens before
 // the last one's slices, and threads stay awake between its stages. Among equal modules that was slower: see
 // journal/stages-of-a-large-module.md.
@@ -102,10 +105,12 @@ void Pipeline::help(unsigned thread, const std::function<std::int64_t()>& others
 void Pipeline::offer(Choice& choice) {
   if (crew_ && crew_->vacancies() > 0) choice.offer({this, Kind::kHelp}, rank_of_help(), 0);
   const bool hurries = !crew_ && dominates_ && tick_cost() > 2 * kShortTask;
+  const bool unhurried = !context_.run->options.paced && context_.run->plan.one_way_ms == 0;
+  const std::int64_t loyalty = unhurried && !crew_ ? kUnhurriedLoyalty : kLoyalty;
   const auto offer = [&](const Task& task, bool sends, bool in_cache, std::size_t count = 1) {
     const Tick lead = (sends ? kSendersLead : 0) + (hurries && task.kind != Kind::kSlice ? kOpeningLead : 0);
     const Tick gives_way = rank_of_giving_way(task.tick);
-    choice.offer(task, 2 * task.tick - lead + (in_cache ? 0 : kLoyalty) + gives_way, count);
+    choice.offer(task, 2 * task.tick - lead + (in_cache ? 0 : loyalty) + gives_way, count);
   };
   const Tick opened = front_.tick();
   if (closing_.tick() < opened) {
