@@ -110,7 +110,7 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
                      numerics_,
                      {&histories_.back(), 1},
                      origins_of,
-                     options.threads * options.share},
+                     options.threads * std::min(2 * options.share, 1.0)},
                     projection, std::exchange(built[index++], {}), learnt_, parallel);
       continue;
     }

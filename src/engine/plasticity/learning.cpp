@@ -10,9 +10,6 @@
 namespace myelin::engine {
 namespace {
 
-// Where the pieces of a thread's share begin, in twentieths. The last are short, so threads end together.
-constexpr std::array<std::size_t, 6> kTaper{0, 8, 14, 17, 19, 20};
-constexpr std::size_t kTaperedPieces = kTaper.size() - 1;
 constexpr Cost kPlanningCost = 70;  // for a row
 
 }  // namespace
@@ -20,6 +17,7 @@ constexpr Cost kPlanningCost = 70;  // for a row
 void Learning::add(const TargetPart& part, std::uint32_t projection, std::span<const Bundle> bundles,
                    LearntState& learnt, Parallel& parallel) {
   if (bundles.empty() || is_empty(part.layout.own_among(bundles.front().targets))) return;
+  own_threads_ = part.threads;
   carries_ = part.numerics == 1 ? SumSpace::Carries::kOneByOne : SumSpace::Carries::kCounted;
   for (const std::span<const Bundle> group :
        group_bundles(part.model.projections[projection], bundles, part.numerics))
@@ -74,11 +72,9 @@ std::size_t Learning::begin(Pass pass) {
     for (std::uint32_t strip = 0; strip < projection.synapses().strips; ++strip)
       now.cost += projection.load_of(strip).cost;
   }
-  // With several for each thread, a slow one leaves work for the others.
-  const Cost most = threads_ == 1 ? 1 : 3 * threads_;
-  now.count = now.cost == 0 ? 0 : std::clamp<Cost>(now.cost / kWorthAPiece, 1, most);
-  now.tapers = threads_ > 1 && now.count == most;
-  if (now.tapers) now.count = kTaperedPieces * threads_;
+  now.count = now.cost == 0 ? 0 : std::clamp<Cost>(now.cost / kWorthAPiece, 1, most_pieces());
+  // Planning then has a piece to itself, and the others end where strips do.
+  if (now.planning > 0 && now.count > 2 && own_threads_ < threads_) now.planning = now.cost / (now.count - 1);
   while (now.pieces.size() < now.count) now.pieces.emplace_back();
   static std::atomic<std::uint64_t> passes = 0;
   now.number = now.count > 1 ? ++passes : 0;
@@ -86,6 +82,21 @@ std::size_t Learning::begin(Pass pass) {
   if (now.count == 1) visit(0);
   if (pass == Pass::kLearning) take_spikes();
   return proceed();
+}
+
+// With several for each thread, a slow one leaves work for the others. Where other modules do that, strips
+// are cut as seldom as may be, since each thread in a strip needs all its records, and sums of its own.
+std::size_t Learning::most_pieces() const {
+  const std::size_t several_each = threads_ == 1 ? 1 : 4 * std::size_t{threads_};
+  if (own_threads_ >= threads_) return several_each;
+  std::size_t pieces = pass_ == Pass::kLearning ? 1 : 0;
+  for (const PlasticProjection& projection : projections_) {
+    for (std::uint32_t strip = 0; strip < projection.synapses().strips; ++strip) {
+      const Cost sharing = cost_of_sharing(projection.synapses().slots_of_strip(strip).size());
+      pieces += std::max<Cost>(projection.load_of(strip).cost / (kWorthAPiece + 8 * sharing), 1);
+    }
+  }
+  return std::min(pieces, several_each);
 }
 
 void Learning::take_spikes() {
@@ -99,22 +110,6 @@ void Learning::work(std::size_t piece) {
     for (PlasticProjection& projection : projections_) projection.plan(tick_);
   }
   visit(piece);
-}
-
-Portion Learning::portion_of(std::size_t piece) {
-  const Stage& now = stage();
-  const Cost total = now.planning + now.cost;
-  Portion portion(total, piece, now.count);
-  if (now.tapers) {
-    const auto start_of = [&](std::size_t index) {
-      return total * (index / kTaperedPieces * kTaper.back() + kTaper[index % kTaperedPieces]) /
-             (threads_ * kTaper.back());
-    };
-    portion.from = start_of(piece);
-    portion.to = start_of(piece + 1);
-  }
-  portion.take({0, now.planning});
-  return portion;
 }
 
 // A thread goes on with those of its last piece, since further sums would have to be cleared and joined.
@@ -132,7 +127,8 @@ Learning::Piece& Learning::results_for(std::size_t piece) {
 
 void Learning::visit(std::size_t piece) {
   auto& [space, tally, strips] = results_for(piece);
-  Portion portion = portion_of(piece);
+  Portion portion(stage().planning + stage().cost, piece, stage().count);
+  portion.take({0, stage().planning});
   Upcoming nothing(nullptr, 0, 0, 0);
   for (std::uint32_t index = 0; PlasticProjection & projection : projections_) {
     const PlasticSynapses& synapses = projection.synapses();
@@ -142,7 +138,7 @@ void Learning::visit(std::size_t piece) {
       auto begun = std::ranges::find(strips, std::pair(index, strip), &BegunStrip::place);
       if (begun == strips.end()) {
         begun = strips.insert(begun, BegunStrip{{index, strip}});
-        projection.warm(strip, rows.size());
+        if (stage().count == 1) projection.warm(strip, rows.size());
       }
       std::optional<StripSums> to;
       if (projection.sends()) {

@@ -62,8 +62,7 @@ class Learning {
     std::deque<Piece> pieces;
     std::size_t count = 0;
     Cost cost = 0;
-    Cost planning = 0;  // of what the first piece does besides
-    bool tapers = false;
+    Cost planning = 0;         // of what the first piece does besides
     std::uint64_t number = 0;  // that no other pass in the process has
     // By projection.
     std::vector<std::vector<const PartialSums*>> sums;
@@ -73,12 +72,13 @@ class Learning {
   Stage& stage() { return stages_[static_cast<std::size_t>(pass_)]; }
   std::size_t begin(Pass pass);
   void take_spikes();
-  Portion portion_of(std::size_t piece);
+  std::size_t most_pieces() const;
   Piece& results_for(std::size_t piece);
   void visit(std::size_t piece);
 
   std::deque<PlasticProjection> projections_;  // one for each group of bundles
   SumSpace::Carries carries_{};
+  double own_threads_ = 1;       // as in TargetPart
   std::array<Stage, 3> stages_;  // by pass
   // Chains the checksums of all that each tick wrote. So the digest covers the weights without reading them.
   Digest written_ = 0;

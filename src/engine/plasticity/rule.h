@@ -58,7 +58,7 @@ struct TargetPart {
   // Of its own neurons' spikes, and of those of any group that it hears.
   InputChannels::Origin own;
   std::function<std::vector<InputChannels::Origin>(const Group&)> origins_of;
-  double threads = 1;  // that will work on it, on average
+  double threads = 1;  // that are likely to work on it at once
 };
 
 // What a rule is built from.
