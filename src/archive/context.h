@@ -51,6 +51,8 @@ class Context {
          [result, done = std::move(done)](const std::string& error) { done(std::move(*result), error); }});
   }
   DiskQueue disk_queue();
+  // After checking a file that is streamed: its pieces have their own rests.
+  void skip_rest() { rest_until_ = now; }
   void poll_disk();
   // Of the last job, with an allowance for each file.
   std::int64_t last_cost() const { return last_cost_; }

@@ -179,8 +179,9 @@ void Fetcher::take_files(Part& part) {
   for (const Bytes& file : part.files) bytes += file.size();
   note_speed(bytes);
   std::vector<RepairUnit> units = next_chunks();
-  MYELIN_WELL_FORMED(!part.files.empty() && part.files.size() <= part.request.next_chunks.size() + 1);
+  MYELIN_WELL_FORMED(part.files.size() == part.request.next_chunks.size() + 1);
   // The part may answer a request of an earlier order.
+  units.resize(std::min(units.size(), part.request.next_chunks.size()));
   if (part.request.next_chunks != units) part.files.resize(1);
   units.insert(units.begin(), transfers_.front().unit);
   transfers_.erase(transfers_.begin(), transfers_.begin() + std::ssize(part.files));
@@ -201,7 +202,10 @@ void Fetcher::write(const RepairUnit& unit, std::function<void(Files&)> work) {
         if (!files.exists(layout::tombstone(run))) work(files);
         return true;
       },
-      [this, unit](bool /*stored*/, const std::string& error) { written(unit, error); },
+      [this, unit, streamed = download_.has_value()](bool /*stored*/, const std::string& error) {
+        if (streamed) context_.skip_rest();
+        written(unit, error);
+      },
       supersedes ? DiskLane::kArchive : DiskLane::kUpkeep);
   download_.reset();
   step_ = Step::kWriting;

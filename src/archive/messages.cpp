@@ -7,7 +7,10 @@
 namespace myelin::archive {
 
 Bytes encode_message(RunId run, const Message& message) {
-  return encode_envelope({run, msg::Archive{encode(message)}});
+  msg::Archive encoded;
+  encoded.message.reserve(encoded_size(message));
+  append_encoded(encoded.message, message);
+  return encode_envelope({run, std::move(encoded)});
 }
 
 Message decode_message(ByteView bytes, bool from_client) {

@@ -92,7 +92,7 @@ struct Order {
 
 // The bytes of whole files in one Part. Encrypting the least takes a node's thread a tenth of a tick.
 inline constexpr std::uint32_t kLeastPartRoom = 128 << 10;
-inline constexpr std::uint32_t kMostPartRoom = 4 << 20;
+inline constexpr std::uint32_t kMostPartRoom = 2 << 20;
 
 struct PartRequest {
   RepairUnit unit;

@@ -15,12 +15,16 @@ class Supplier {
  private:
   struct Asker {
     RunId run = 0;
-    RepairUnit unit;
+    PartRequest request;
     Nanos asked = 0;
-    std::unique_ptr<Upload> upload;  // null while the unit is being packed
+    bool waits = true;  // or else it has yet to ask: the unit is packed while the last part travels
+    // Neither, while the unit is being packed.
+    std::unique_ptr<Upload> upload;
+    std::optional<Part> part;
   };
 
   void load(Peer from, RunId run, const PartRequest& request);
+  void answer(Peer to, RunId run, Part part);
   void offer(Peer to, Payload payload);
 
   Context& context_;

@@ -51,13 +51,14 @@ std::vector<Bytes> read_middle(Files& files, const std::string& path, std::size_
   const Digest salt = salt_of(path);
   std::vector<Bytes> items;
   std::size_t offset = file_header(FileKind::kChunk, salt).size();
-  // Small items share a read, and most of a large one that is not asked for is passed over.
-  constexpr std::size_t kLeastRead = 128 << 10;
+  // Small items share a read, and of large ones that are not asked for only the headers are read.
+  constexpr std::size_t kSharedRead = 128 << 10;
+  std::size_t least_read = kSharedRead;
   Bytes buffer;
   std::size_t buffered_from = 0;
   const auto at_offset = [&](std::size_t size) {
     if (offset + size > buffered_from + buffer.size()) {
-      buffer = files.read_part(path, offset, std::max(size + kRecordHeaderBytes, kLeastRead));
+      buffer = files.read_part(path, offset, std::max(size + kRecordHeaderBytes, least_read));
       buffered_from = offset;
     }
     return ByteView(buffer).subspan(offset - buffered_from);
@@ -65,6 +66,7 @@ std::vector<Bytes> read_middle(Files& files, const std::string& path, std::size_
   for (std::size_t item = 0, bytes = 0; item < items_per_chunk(stream) && bytes < answer_bytes; ++item) {
     const auto size = framed_size(at_offset(kRecordHeaderBytes), salt);
     if (!size) return {};
+    least_read = *size < kSharedRead / 4 ? kSharedRead : 0;
     if (item >= first) {
       const std::optional<ByteView> record = first_record(at_offset(*size), salt);
       if (!record) return {};
