@@ -175,7 +175,9 @@ class QuorumCheck {
     };
     const auto lost = [&](const std::string& name) {
       const ReplicaState* log = find(name);
-      return log != nullptr && log->lost_log() && std::ranges::count(newest().predecessors, name) > 0;
+      // One that the founding gave up got no seed, whether or not this reader's cluster file still lists it.
+      return (log == nullptr || log->lost_log()) && std::ranges::count(newest().predecessors, name) > 0 &&
+             std::ranges::count(newest().written_off, name) == 0;
     };
     return result_.absent.empty() && std::ranges::none_of(nodes_, unmarked) &&
            std::ranges::any_of(result_.members, lost);

@@ -162,6 +162,18 @@ TEST_F(QuorumTest, WhatASecondSeedHasCommittedStaysReadable) {
   EXPECT_EQ(weighed({{"a", first}, {"b", kEmpty}, {"c", log_of(50)}}).readable, 50);
 }
 
+TEST_F(QuorumTest, ReadersOfAFirstSeedAgreeWhetherOrNotTheyListALostMember) {
+  ReplicaState first = seeded(51, {"a", "b", "c"});
+  first.commit = first.entries = first.readable = 50;
+  ReplicaState marked = log_of(50);
+  marked.founded = 1;
+  EXPECT_EQ(weighed({{"a", first}, {"b", kEmpty}, {"c", marked}}).readable, 51);
+  EXPECT_EQ(weighed({{"a", first}, {"c", marked}}).readable, 51);
+  first.written_off = {"b"};
+  EXPECT_EQ(weighed({{"a", first}, {"b", kEmpty}, {"c", marked}}).readable, 50);
+  EXPECT_EQ(weighed({{"a", first}, {"c", marked}}).readable, 50);
+}
+
 TEST_F(QuorumTest, OnlyAnEndOutlivesTwoMembersAndOnlyOnceEveryoneHasAnswered) {
   EXPECT_TRUE(holds({{"a", kEmpty}, {"b", kEmpty}, {"c", ended(50)}, {"d", ended(50)}}));
   EXPECT_FALSE(holds({{"a", kEmpty}, {"b", kEmpty}, {"c", log_of(50)}, {"d", log_of(50)}}));
