@@ -60,3 +60,44 @@ Main's `lost` and `slow` records equalled their readers' and their replays'.
 ## The question for the second set
 
 Do the changes for those five findings help? Traced builds are to show where a seal loses its time, and which node sets the pace during a burst and after it.
+
+## The second set: c01bffed and traced builds
+
+Zen 5, and about as noisy as the set on which the targets were based. A build that is not `main` or 0.2.0 is a trial of that subject, which switches between policies as it runs, so its row is their mean. No record was replayed.
+
+| Run | Build | Time | Late, % | Worst, ms | Refused | Readable, ms | Cores | Messages | Once | Start, s | Nodes | Ping, ms | Stolen, % | Notes |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| lab | 0.2.0 | 1.00 | 22.84 | 60 | 44 | 209 | 90 | 196 | 0.12 | 6.6 | 23 | 2.8; 7.7 | 7; 28 |  |
+| lab | main | 1.00 | 15.18 | 53 | 1 | 175 | 91 | 237 | 0.01 | 2.9 | 24 | 2.8; 6.6 | 5; 20 |  |
+| lab, unpaced | hops | 1.16 | 0.00 | 0 | 0 | 1029 | 91 | 315 | 0.00 | 2.6 | 24 | 3.0; 7.2 | 5; 30 |  |
+| tight, unpaced | hops | 1.44 | 0.00 | 0 | 0 | 2504 | 89 | 334 | 0.00 | 3.0 | 20 | 2.3; 5.5 | 1; 26 |  |
+| lab, unpaced | hops | 0.81 | 0.00 | 0 | 0 | 61 | 80 | 225 | 0.00 | 1.8 | 22 | 2.4; 5.0 | 1; 10 |  |
+| tight, unpaced | hops | 1.27 | 0.00 | 0 | 0 | 130 | 84 | 344 | 0.00 | 2.0 | 16 | 2.3; 4.8 | 1; 19 |  |
+| lab, unpaced, compute nodes 20 | main | 0.90 | 0.00 | 0 | 0 | 133 | 81 | 204 | 0.00 | 1.6 | 20 | 2.5; 5.3 | 2; 11 |  |
+| lab, unpaced, compute nodes 24 | main | 0.89 | 0.00 | 0 | 0 | 112 | 85 | 258 | 0.00 | 1.2 | 24 | 2.7; 6.0 | 3; 21 |  |
+| lab, unpaced, compute nodes 28 | main | 0.82 | 0.00 | 0 | 0 | 83 | 82 | 248 | 0.00 | 1.6 | 24 | 2.7; 6.1 | 3; 17 |  |
+| plastic stay | learn | 1.30 | 99.88 | 1226 | 50 | 179 | 176 | 294 | 0.14 | 7.0 | 34 | 3.3; 8.3 | 4; 34 |  |
+| mammal | uneven | 1.35 | 99.78 | 1111 | 65 | 145 | 119 | 224 | 0.00 | 4.0 | 22 | 2.5; 6.0 | 4; 20 |  |
+| cerebellar | uneven | 1.57 | 99.12 | 1827 | 10 | 596 | 110 | 220 | 0.01 | 2.3 | 20 | 2.3; 6.0 | 2; 31 |  |
+| sleep | uneven | 3.05 | 99.57 | 4718 | 16 | 622 | 255 | 876 | 0.01 | 6.3 | 34 | 2.6; 6.5 | 5; 27 |  |
+| sleep split parietal7=8,motor3=4,frontal2=3,temporal1=2,occipital4=2 | uneven | 2.71 | 99.52 | 3917 | 13 | 829 | 221 | 946 | 0.03 | 1.5 | 32 | 2.7; 6.8 | 5; 34 |  |
+| mammal split somatic2=5,visual5=2 | uneven | 1.44 | 99.78 | 1401 | 0 | 139 | 118 | 237 | 0.00 | 2.3 | 22 | 2.2; 5.1 | 2; 25 |  |
+| cerebellar split zone14=3,zone10=2 | uneven | 1.33 | 99.25 | 1037 | 0 | 147 | 94 | 168 | 0.00 | 1.2 | 18 | 2.2; 5.0 | 2; 20 |  |
+| burst lost | 0.2.0 | 1.07 | 46.91 | 940 | 44 | 536 | 111 | 216 | 0.07 | 14.6 | 26 | 2.7; 7.5 | 6; 34 | late for 3900 |
+| burst lost | main | 1.10 | 53.04 | 963 | 11 | 486 | 111 | 326 | 0.05 | 3.0 | 30 | 2.6; 6.4 | 5; 26 | late for 3900 |
+| burst slow | main | 1.12 | 50.56 | 1122 | 25 | 669 | 110 | 306 | 0.05 | 1.9 | 28 | 2.4; 5.5 | 3; 24 | late for 3900 |
+| lab80 leader | sensor | 1.00 | 0.02 | 1 | 42 | 75 | 37 | 60 | 0.00 | 2.0 | 10 | 1.9; 3.3 | 2; 8 |  |
+| plastic60 lost | learn | 1.06 | 81.70 | 1519 | 406 | 996 | 56 | 119 | 0.11 | 5.1 | 17 | 2.5; 6.6 | 5; 21 |  |
+| burst | 0.2.0 | 1.03 | 44.42 | 736 | 1975 | 526 | 105 | 216 | 0.07 | 1.8 | 26 | 2.6; 7.1 | 4; 29 | late for 3900 |
+| burst | main | 1.02 | 56.23 | 670 | 289 | 440 | 106 | 317 | 0.05 | 2.3 | 30 | 3.2; 7.2 | 8; 23 | late for 3900 |
+| burst no reserves | main | 1.04 | 46.24 | 719 | 291 | 489 | 103 | 289 | 0.05 | 2.1 | 28 | 2.8; 6.3 | 6; 24 | late for 3900 |
+| burst split 2 | main | 1.34 | 99.78 | 3025 | 7 | 810 | 126 | 341 | 0.02 | 2.1 | 28 | 3.1; 7.5 | 6; 25 | late for 3900 |
+| lab80 | sensor | 1.00 | 0.01 | 0 | 6 | 104 | 36 | 63 | 0.00 | 1.8 | 10 | 1.9; 3.7 | 1; 16 |  |
+| lab80, unpaced | hops | 0.87 | 0.00 | 0 | 0 | 824 | 35 | 142 | 0.00 | 1.9 | 10 | 2.1; 4.6 | 1; 19 |  |
+
+`lab` keeps pace here, but its unpaced time is 0.8 to 0.9, so lost time comes back too slowly. No `burst` was on time within the 3.9 s that followed it. With the log's seats on idle machines, `lab80` had
+0.01% of late ticks, and lost its leader with none over 1 ms late. In 0.2.0's sound `burst` the rover's own machine had 29% stolen.
+
+## The question for the third set
+
+Do the policies that won in those traces shorten the unpaced time, and with it the catching up? And how fast is the multi-area model as 32 modules, which one machine's cores cannot tell?
