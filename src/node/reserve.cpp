@@ -42,9 +42,17 @@ void Reserve::prune(bool memory_is_short) {
   tail_.prune(settled, kMaxTick);
 }
 
+// Blocks are a tenth of the pages that they outdate, so an old checkpoint will do while they are quickly
+// written.
+bool Reserve::needs_newer_pages() const {
+  constexpr Tick kMostSweepSteps = 16;
+  return pages_.lacking(*tail_.checkpoints().front()) > 0 || tail_.bytes() > kMostTailBytes / 2 ||
+         tail_.end() - tail_.base() > kMostSweepSteps * context_.run->options.sweep_step;
+}
+
 void Reserve::poll(bool memory_is_short) {
   prune(memory_is_short);
-  pages_.poll(tail_, !memory_is_short, std::nullopt);
+  pages_.poll(tail_, learns_ && !memory_is_short && needs_newer_pages(), std::nullopt);
   // In turns, which shares the cost and keeps a connection open to each. A turn ends once a checkpoint has
   // come, or both might send it.
   const Tick newest = tail_.checkpoints().back()->tick;

@@ -27,6 +27,7 @@ class Reserve {
   void discard() { pages_.discard(); }
 
  private:
+  bool needs_newer_pages() const;
   void prune(bool memory_is_short);
 
   RunContext& context_;

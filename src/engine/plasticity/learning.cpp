@@ -138,7 +138,7 @@ void Learning::visit(std::size_t piece) {
       auto begun = std::ranges::find(strips, std::pair(index, strip), &BegunStrip::place);
       if (begun == strips.end()) {
         begun = strips.insert(begun, BegunStrip{{index, strip}});
-        if (stage().count == 1) projection.warm(strip, rows.size());
+        projection.warm(strip, rows.size(), stage().count > 1);
       }
       std::optional<StripSums> to;
       if (projection.sends()) {

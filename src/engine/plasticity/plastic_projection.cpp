@@ -163,7 +163,9 @@ Load PlasticProjection::load_of(std::uint32_t strip) const {
 }
 
 // Records that are read in order come many times faster than those that synapses ask for.
-void PlasticProjection::warm(std::uint32_t strip, std::uint32_t rows) const {
+void PlasticProjection::warm(std::uint32_t strip, std::uint32_t rows, bool is_shared) const {
+  // A thread then has its own strips in cache, and the kernel fetches the rest ahead.
+  if (is_shared && uses_kernel()) return;
   const NeuronRange slots = synapses_.slots_of_strip(strip);
   if (amends_ || 8 * subrow_size(strip) * rows <= slots.size()) return;
   if (!uses_kernel() || (plan_->terms.records == nullptr && !amendment_.frozen))

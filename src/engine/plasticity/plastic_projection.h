@@ -57,8 +57,8 @@ class PlasticProjection {
   Load load_of(std::uint32_t strip) const;
   bool sends() const { return sends_; }
   float unit_sent() const { return static_cast<float>(unit_under(amendment_)); }
-  // For a thread that is about to visit so many rows.
-  void warm(std::uint32_t strip, std::uint32_t rows) const;
+  // For a thread that is about to visit so many rows, in a pass that threads may share.
+  void warm(std::uint32_t strip, std::uint32_t rows, bool is_shared) const;
   // For every part of the rows in every strip, on any threads. `sums` are needed if it sends().
   Tally visit(std::uint32_t strip, NeuronRange rows, const StripSums* sums);
   void end_visits(Tick tick) { rule_->end_visits(tick); }

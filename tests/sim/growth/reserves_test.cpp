@@ -102,6 +102,20 @@ TEST(ReservesWithPages, ItKeepsTwoCheckpointsAtMostAndNoneAfterTheRun) {
   EXPECT_TRUE(run.world.run_until([&] { return run.pages_on(reserve) == 0; }, 2 * kSecond));
 }
 
+TEST(ReservesWithPages, ItLetsMostCheckpointsPass) {
+  LearningRun run;
+  run.world.network().wires.per_kilobyte = kMicrosecond;
+  std::set<Tick> fetched;
+  for (int look = 0; look < 80; ++look) {
+    run.world.run_for(100 * kMillisecond);
+    const auto pages = list_pages(run.world[run.reserve()].files(), run.setup->id, FileId::Kind::kPage, 0);
+    fetched.insert(pages.begin(), pages.end());
+  }
+  // Ten are made meanwhile.
+  EXPECT_GE(fetched.size(), 2 * kPagesOfLearner);
+  EXPECT_LE(fetched.size(), 4 * kPagesOfLearner);
+}
+
 TEST(ReservesWithPages, OneThatWasReplacedWhileItWasDownRemovesItsPages) {
   LearningRun run;
   NodeIdentity identity{.id = run.reserve()};
