@@ -46,6 +46,9 @@ std::vector<NeuronRange> SlotLayout::cut(unsigned slices) const {
   std::uint32_t step = std::bit_floor(std::max(own.size() / slices, 1U));
   // Long slices leave threads idle at the end of a tick, and four bands hold most strips.
   if (step > 4 && slices >= 16) step /= 2;
+  // A part of a large module has that one's wide strips. Sharing them costs more than having few slices.
+  const bool has_wide_strips = bands_ >= 64 && own.size() < bands_ && module_.steps == 1;
+  while (has_wide_strips && step < 4 && own.size() / (2 * step) > slices / 3) step *= 2;
   std::vector<NeuronRange> runs;
   for (std::uint32_t band = round_down(own.first, step); band < own.last; band += step) {
     const NeuronRange slots = own_among(slots_of_bands(band, band + step));

@@ -28,7 +28,7 @@ constexpr std::size_t kFruitlessParts = 2;  // in a row, after which more would 
 // Parts whose loop needs over half of its reach are late whenever the network is, which their pace does not
 // show.
 constexpr double kTightLoop = 0.5;
-constexpr double kLoopRisk = 1.07;
+constexpr double kLoopRisk = 0.07;  // of a tick that keeps time: a longer one is held up no more
 // Threads are never all busy, so parts are not made for the sake of filling them further.
 constexpr double kFullest = 0.82;
 constexpr int kAims = 6;  // each may take a placement
@@ -77,7 +77,7 @@ class Splitter {
   bool is_worthwhile(double finer_ms, double ms) const {
     if (finer_ms < kWorthwhile * ms) return true;
     if (!conditions_.paced || ms <= kFeasibleShare) return false;
-    return ms > 1 ? finer_ms - 1 < kWorthwhileLateness * (ms - 1) : finer_ms < kWorthwhileInTime * ms;
+    return finer_ms < kWorthwhileInTime * ms || (ms > 1 && finer_ms - 1 < kWorthwhileLateness * (ms - 1));
   }
 
   // A tick, with that work of one copy spread evenly.
@@ -229,7 +229,9 @@ class Splitter {
     });
     const bool looped = std::ranges::any_of(
         choice, [](const Cutting* cutting) { return cutting->loop.ratio() > kTightLoop; });
-    return {choice, std::move(splitting), fits ? judged_ms(paces) * (looped ? kLoopRisk : 1) : INFINITY};
+    const double ms = judged_ms(paces);
+    return {choice, std::move(splitting),
+            fits ? ms + (looped ? kLoopRisk * std::min(ms, 1.0) : 0) : INFINITY};
   }
 
   void add_verdicts(Outcome& outcome) const {

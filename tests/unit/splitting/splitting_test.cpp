@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/errors.h"
+#include "engine/slot_layout.h"
 #include "splitting/load_profile.h"
 #include "unit/engine/simulation.h"
 #include "unit/placement/networks.h"
@@ -81,6 +82,15 @@ TEST(LoadProfile, ChargesEveryPartForLookingUpTheSpikesOfASparseModule) {
   double all = 0;
   for (const NeuronRange part : profile.cut(3)) all += profile.share(part);
   EXPECT_GT(all, 1.5);
+}
+
+// Its synapses are drawn for four bands at a time, which narrower slices would have to share.
+TEST(APartOfALargeModule, HasSlicesAsWideAsTheWholeOnes) {
+  const Model model = seeded(module("m") + population("cells", 1'500'000, "IF_curr_exp"));
+  const engine::SlotLayout whole(model.modules[0]);
+  for (const NeuronId cells : {750'000, 500'000, 375'000, 300'000})
+    EXPECT_EQ(engine::SlotLayout(model.modules[0], {0, cells}).cut(16).front(), whole.cut(16).front())
+        << cells;
 }
 
 TEST(Splitting, LeavesWholeWhatOneMachineCanDo) {
