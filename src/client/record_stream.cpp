@@ -131,7 +131,8 @@ std::vector<NodeId> RecordStream::holders() const {
 std::vector<NodeId> RecordStream::candidates() const {
   std::vector<NodeId> nodes = holders();
   // Disks share no load, and each one that is read costs the memory of its module log.
-  const bool second_first = !cluster_.stored() && (spread_ + request_.stream) % 2 == 1;
+  const bool second_first =
+      !cluster_.stored() && (spread_ + request_.stream + request_.from / kChunkPositions) % 2 == 1;
   if (second_first && nodes.size() >= 2) std::swap(nodes[0], nodes[1]);
   if (request_.only != kNoNode) return nodes;
   if (rounds_ > 0 && next_ < limit()) {
