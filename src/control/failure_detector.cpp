@@ -6,6 +6,7 @@
 
 #include "control/pairing.h"
 #include "control/time_outs.h"
+#include "protocol/leads.h"
 
 namespace myelin {
 namespace {
@@ -150,6 +151,9 @@ void FailureDetector::watch(NodeId node, const msg::Report& report, Tick due) {
     if (twin == kNoNode) continue;
     evidence.planned_load += context_.run->plan.work[own.module] / context_.run->nodes[node].threads;
     evidence.copies.push_back({{&own, entry.due, entry.meter.service_ms()}, sighting(own.module, twin)});
+    if (const CopyStatus* other = status(own.module, twin))
+      evidence.copies.back().in_burst =
+          surge_of(context_.run->plan, own.module, other->tick_cost) >= kBurstSurge;
     if (!blocks.empty()) evidence.copies.back().events = blocks.back().activity.synaptic_events;
   }
   entry.slowness.see(evidence);

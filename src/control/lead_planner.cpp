@@ -28,6 +28,21 @@ constexpr double kSilentSlowdown = 1000;
 
 }  // namespace
 
+// A node's reports may only be stuck behind a burst's blocks. It is still at work if a twin follows it.
+void LeadPlanner::find_answering() {
+  answering_.clear();
+  for (NodeId node = 0; node < context_.run->nodes.size(); ++node)
+    answering_.push_back(detector_.up(node) && !detector_.overdue(node));
+  for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
+    if (std::ranges::any_of(context_.placement.extras(module), &Holder::computes)) continue;
+    for (const NodeId node : context_.placement.staying(module)) {
+      const NodeId twin = context_.placement.twin(module, node);
+      const CopyStatus* other = detector_.overdue(twin) ? nullptr : detector_.status(module, twin);
+      if (other != nullptr && other->follows && detector_.up(node)) answering_[node] = true;
+    }
+  }
+}
+
 // Null unless it has computed a tick.
 const CopyStatus* LeadPlanner::at_work(ModuleId module, NodeId node) const {
   const CopyStatus* status = answers(node) ? detector_.status(module, node) : nullptr;
@@ -66,6 +81,7 @@ void LeadPlanner::measure_module(ModuleId module, Costs& costs) const {
   const CopyStatus* meant = at_work(module, leader);
   const bool is_joining_in =
       context_.placement.leaders.contains(module) && context_.now < planned_at_ + kTimeToJoinIn;
+  costs.awaits_leader |= is_joining_in && (meant == nullptr || meant->follows);
   if (meant == nullptr || !meant->follows || is_joining_in) return;
   costs.overtaken[leader] = true;
   leader = furthest.second;
@@ -125,6 +141,8 @@ Rebalancing LeadPlanner::share_out(const Costs& costs) const {
   // What each source must bring the pace down to. Sound machines differ by less.
   constexpr std::array kSources{std::pair(Source::kComputing, 0.92), std::pair(Source::kIdleReserves, 0.92),
                                 std::pair(Source::kBusyReserves, 0.85), std::pair(Source::kSpares, 0.85)};
+  // Until the last plan's leaders have joined in, a small gain elsewhere would only load the wires.
+  constexpr double kWhileAwaited = 0.85;
   const Blueprint& run = *context_.run;
   const std::vector<NodeId>& before = costs.leaders;
   LeadBalance best(costs.work, costs.load_of_thread, before);
@@ -134,7 +152,9 @@ Rebalancing LeadPlanner::share_out(const Costs& costs) const {
     if (source >= Source::kBusyReserves && context_.now > pressed_since_ + kLongestBurst) break;
     LeadBalance next = best;
     next.spread(candidates(costs, source));
-    if (next.pace_with_changes() < gain * best.pace_with_changes()) best = std::move(next);
+    if (next.pace_with_changes() <
+        gain * (costs.awaits_leader ? kWhileAwaited : 1) * best.pace_with_changes())
+      best = std::move(next);
   }
 
   spdlog::debug("plan: pace {:.1f} to {:.1f}, threads count {:.2f}", pace_before, best.pace(),
@@ -243,6 +263,7 @@ bool LeadPlanner::smooth(std::vector<double>& work) {
 Rebalancing LeadPlanner::review() {
   const RunOptions& options = context_.run->options;
   if (!options.paced || options.copies != 2 || !context_.running()) return {};
+  find_answering();
   const Costs costs = measure();
   const Nanos now = context_.now;
   if (costs.lateness > kTellingLag) late_at_ = now;

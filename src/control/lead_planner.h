@@ -25,11 +25,13 @@ class LeadPlanner {
     bool all_nodes_late = true;
     bool bursts = false;
     bool subsides = false;
+    bool awaits_leader = false;
   };
   // Each takes longer to join in than the one before.
   enum class Source : std::uint8_t { kComputing, kIdleReserves, kBusyReserves, kSpares };
 
-  bool answers(NodeId node) const { return detector_.up(node) && !detector_.overdue(node); }
+  void find_answering();
+  bool answers(NodeId node) const { return answering_[node]; }
   const CopyStatus* at_work(ModuleId module, NodeId node) const;
   double slowness(NodeId node) const;
   void measure_module(ModuleId module, Costs& costs) const;
@@ -44,6 +46,7 @@ class LeadPlanner {
 
   const RunContext& context_;
   const FailureDetector& detector_;
+  std::vector<bool> answering_;  // by node
   bool bursts_ = false;
   Nanos pressed_since_ = context_.now;  // since then, some node has had too much to lead
   std::vector<double> work_;            // by module, over the last few reviews

@@ -360,8 +360,8 @@ NodeId best_source(const RunContext& context, const FailureDetector& detector, M
     const bool current = detector.has_saved_state(module, holder.node);
     const std::tuple merit(!detector.link_broken(node, holder.node), current, !detector.overdue(holder.node),
                            current && holder.node == leaving && !detector.suspected(leaving),
-                           current && status->live, detector.healthy(holder.node), status->held,
-                           status->computed);
+                           current && status->live && !status->follows, detector.healthy(holder.node),
+                           status->held, status->computed);
     if (best != kNoNode && merit <= best_merit) continue;
     best = holder.node;
     best_merit = merit;

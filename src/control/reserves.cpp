@@ -43,9 +43,9 @@ std::vector<int> burdens(const RunContext& context) {
 }  // namespace
 
 std::vector<bool> poor_machines(const std::vector<NodeSpec>& nodes) {
-  constexpr double kNotableMs = 0.5;
+  constexpr double kNotableMs = 1.5;
   const double most_ms =
-      std::max(usual_conditions(nodes).value_or(Conditions{}).round_trip_ms / 4.0, kNotableMs);
+      std::max(usual_conditions(nodes).value_or(Conditions{}).round_trip_ms / 3.0, kNotableMs);
   std::vector<bool> poor;
   for (const double extra_ms : extra_delays(nodes)) poor.push_back(extra_ms > most_ms);
   return poor;

@@ -39,15 +39,16 @@ bool Slowness::trails_in_saving(const Copy& copy, const Evidence& evidence) {
 
 // A copy that is more than the lead behind could not stand in for its twin unnoticed.
 bool Slowness::slower_than_twin(const Copy& copy, const Evidence& evidence) const {
-  const auto& [own, twin, events] = copy;
+  const auto& [own, twin, events, in_burst] = copy;
   if (twin.status == nullptr || own.status->computed < 0 ||
       own.lag() <= std::max<Tick>(twin.lag(), 0) + allowed_lag_)
     return false;
-  // Copies then wait for threads on sound nodes too. So it must compute slowly, and too slowly for calm
-  // ticks.
-  if (is_late(twin, evidence))
-    return evidence.slowdown > kContrastWhileLate && evidence.slowdown * evidence.planned_load > kFullLoad;
-  return own.service_ms > kContrast * std::max(twin.service_ms, evidence.usual_service_ms);
+  if (!is_late(twin, evidence))
+    return own.service_ms > kContrast * std::max(twin.service_ms, evidence.usual_service_ms);
+  // Copies then wait for threads on sound nodes too, so it must compute slowly. Outside a burst, one that
+  // stays far behind leaves its twin the only sender, and the run makes up no time.
+  if (!in_burst && own.lag() > twin.lag() + 2 * kBlockTicks && evidence.slowdown > kContrast) return true;
+  return evidence.slowdown > kContrastWhileLate && evidence.slowdown * evidence.planned_load > kFullLoad;
 }
 
 // It is losing ground, and not for having more to do. A module that never kept time here is not handed on.

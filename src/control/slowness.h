@@ -22,6 +22,7 @@ class Slowness {
     Sighting own;
     Sighting twin;                        // without a status if that node is down
     std::optional<std::uint64_t> events;  // in its newest block, if the report has one
+    bool in_burst = false;                // by its twin's cost
   };
   struct Evidence {
     std::vector<Copy> copies;     // those that are meant to stay

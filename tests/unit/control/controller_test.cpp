@@ -38,6 +38,13 @@ TEST_F(LateRunTest, ASlowNodeIsReplacedWhileItsTwinIsLateToo) {
   EXPECT_THAT(computing(), ElementsAre(0, 0, 3, 3));
 }
 
+TEST_F(LateRunTest, ANodeThatLeavesItsTwinTheOnlySenderIsReplacedThoughItsThreadsWouldDo) {
+  set_lag(500);
+  machines[1].slowness = 1.8;
+  machines[1].lag = 700;
+  EXPECT_THAT(play(3 * kSecond), Contains(HasSubstr("that node is too slow")));
+}
+
 TEST_F(LateRunTest, ANodeThatOnlyFollowsIsNotBlamed) {
   work = {4, 4};
   set_lag(500);
