@@ -50,7 +50,8 @@ void Computation::start_over() {
 void Computation::poll(bool may_grow) {
   const Tail& tail = log_.tail(module_);
   RunnerOrders orders{.room_until = may_grow ? room_until() : tail.end(),
-                      .wants_checkpoint = std::exchange(checkpoint_wanted_, false)};
+                      .wants_checkpoint = std::exchange(checkpoint_wanted_, false),
+                      .wants_midway = std::exchange(midway_wanted_, false)};
   // Neither its own log nor the senders can carry an older tail forward. Its twin will replace it.
   if (tail.end() >= std::max(tail.base(), context_.progress.saved - kLongestReach)) offer_tail(orders);
   if (learns_) {
@@ -59,7 +60,7 @@ void Computation::poll(bool may_grow) {
   }
   const std::array told{orders.logged_end, orders.room_until, orders.pages_room_until};
   if (std::exchange(limits_, told) == told && !orders.checkpoint && !orders.wants_checkpoint &&
-      orders.pages.empty() && orders.logged.empty())
+      !orders.wants_midway && orders.pages.empty() && orders.logged.empty())
     return;
   orders.output = output_;
   port_.post([module = module_, orders = std::move(orders)](Scheduler& scheduler) mutable {
@@ -85,6 +86,19 @@ CheckpointPtr Computation::checkpoint_to_load() const {
   return whole || !pages_.target() || pages_.target()->tick > tail.end() ? whole : pages_.target();
 }
 
+void Computation::go_on_from_midway(Tick tick, Bytes state) {
+  if (!learns_) midway_ = {.module = module_, .tick = tick, .state = std::move(state)};
+}
+
+CheckpointPtr Computation::midway_to_load() {
+  const Tail& tail = log_.tail(module_);
+  if (!midway_ || midway_->tick >= tail.end() + kBlockTicks) return nullptr;
+  auto midway = std::make_shared<Checkpoint>(*std::exchange(midway_, std::nullopt));
+  if (midway->tick <= std::max(bound_for(), tail.start() + kBlockTicks)) return nullptr;
+  midway->digest = tail.digest_at(round_down(midway->tick, kBlockTicks));
+  return midway;
+}
+
 void Computation::offer_tail(RunnerOrders& orders) {
   const Tail& tail = log_.tail(module_);
   const CheckpointPtr checkpoint = checkpoint_to_load();
@@ -99,7 +113,8 @@ void Computation::offer_tail(RunnerOrders& orders) {
     orders.pages = loader_->poll();
     return;
   }
-  if (checkpoint) offer_checkpoint(checkpoint, orders);
+  const CheckpointPtr midway = midway_to_load();
+  if (midway || checkpoint) offer_checkpoint(midway ? midway : checkpoint, orders);
   if (bound_for() < tail.start()) return;
   handed_until_ = std::max(handed_until_, round_down(bound_for(), kBlockTicks));
   for (; handed_until_ < tail.end(); handed_until_ += kBlockTicks) {
@@ -114,10 +129,11 @@ void Computation::offer_checkpoint(const CheckpointPtr& checkpoint, RunnerOrders
   const Tail& tail = log_.tail(module_);
   loader_.reset();
   orders.checkpoint = checkpoint;
-  checkpoint_ = handed_until_ = checkpoint->tick;
+  checkpoint_ = checkpoint->tick;
+  handed_until_ = round_down(checkpoint_, kBlockTicks);
   const Tick needed =
       std::max(first_whole_block(context_.run->options, tail), context_.progress.saved - kFeedHistory);
-  for (Tick from = round_down(needed, kBlockTicks); from < checkpoint->tick; from += kBlockTicks)
+  for (Tick from = round_down(needed, kBlockTicks); from < handed_until_; from += kBlockTicks)
     orders.recent.push_back(with_spikes(tail.block_at(from)));
 }
 

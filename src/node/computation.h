@@ -24,6 +24,10 @@ class Computation {
   void start_over();
   // One will be made within two blocks.
   void ask_for_checkpoint() { checkpoint_wanted_ = true; }
+  // The same at once, within the open block. Such a checkpoint is for a twin's runner, and no part of a tail.
+  void ask_for_midway() { midway_wanted_ = true; }
+  CheckpointPtr take_midway() { return std::exchange(output_->midway, nullptr); }
+  void go_on_from_midway(Tick tick, Bytes state);
 
   Tick tick() const { return output_->tick; }  // the next to compute, or -1
   // Or that of the checkpoint which it is loading.
@@ -37,6 +41,7 @@ class Computation {
  private:
   void offer_tail(RunnerOrders& orders);
   CheckpointPtr checkpoint_to_load() const;
+  CheckpointPtr midway_to_load();
   void offer_checkpoint(const CheckpointPtr& checkpoint, RunnerOrders& orders);
   Tick room_until() const;
   void take(const BlockPtr& block, const CheckpointPtr& checkpoint, const PageFilePtr& page);
@@ -50,6 +55,8 @@ class Computation {
   std::shared_ptr<RunnerOutput> output_;
   const bool learns_ = learns(*context_.run, module_);
   bool checkpoint_wanted_ = false;
+  bool midway_wanted_ = false;
+  std::optional<Checkpoint> midway_;  // a twin's, until the tail has the blocks before it
   std::optional<PageLoader> loader_;
   IntakeLoader intake_{context_.host};
   Tick taken_until_ = -1;  // from the runner

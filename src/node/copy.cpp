@@ -165,6 +165,7 @@ void Copy::poll(Tick paced_limit, bool memory_is_short) {
   // Saving waits for none of this. Once the run is over, the archive does it.
   if (held() && !context_.progress.over() && files_lacking() == 0 && !old_chunks_wait())
     snapshots_.complete();
+  if (computation_) handover_.poll(*computation_);
   if (computation_) computation_->poll(may_grow());
   watch_pace(paced_limit);
   fetcher_.poll(tail(), facts());
@@ -238,9 +239,12 @@ void Copy::receive(NodeId from, const msg::Fetch& fetch) {
   // Two holders that have both lost their pages would take each other's tails, and lose blocks by it.
   if (fetch.from < 0 && pages_.lacking(*tail().checkpoints().front()) > 0) return;
   shipper_.receive(from, fetch);
+  handover_.receive(from, fetch);
   // Recomputing from an old checkpoint would take the asker's machine seconds at full load.
   const Holder* asker = context_.placement.find(module_, from);
-  if (asker == nullptr || !asker->computes || !computation_ || !computation_->live()) return;
+  if (asker == nullptr || !asker->computes || !computation_ || !computation_->live() ||
+      handover_.serves(from, *computation_))
+    return;
   const Tick newest = tail().checkpoints().back()->tick;
   if (fetch.skips ? newest <= fetch.checkpoint && fetch.checkpoint < computation_->tick()
                   : newest + kMostRecomputed < tail().end() && fetch.checkpoint < tail().end())
@@ -255,6 +259,10 @@ void Copy::fetch_from(NodeId source) {
 
 void Copy::receive(NodeId from, const msg::StatePiece& piece) {
   if (is_receipt(piece)) return shipper_.receive(from, piece);
+  if (LeadHandover::takes(piece)) {
+    if (computation_ && handover_.receive(from, piece, *computation_)) given_checkpoint_at_ = context_.now;
+    return;
+  }
   if (const auto receipt = pieces_.add(from, piece)) context_.send(from, *receipt, Channel::kBulk);
 }
 

@@ -2,6 +2,7 @@
 
 #include "node/computation.h"
 #include "node/confirmation.h"
+#include "node/lead_handover.h"
 #include "node/shipper.h"
 #include "node/shipping.h"
 #include "node/tail_fetcher.h"
@@ -95,6 +96,7 @@ class Copy {
   SnapshotStore snapshots_{context_, module_};
   Shipper shipper_;
   StateAssembly pieces_;
+  LeadHandover handover_{context_, module_};
   std::optional<Computation> computation_;
   Confirmation confirmation_{context_, log_, module_};
   TailFetcher fetcher_{context_, module_};

@@ -35,7 +35,8 @@ Pipeline::Pipeline(TickContext& context, ModuleId module, std::shared_ptr<Steppe
       has_helpers_(context.run->nodes[context.self].threads > 1),
       dominates_(has_helpers_ && stepper_->share() >= kDominantShare),
       slices_(stepper_->engine().slices()),
-      block_end_(stepper_->tick() + kBlockTicks) {
+      block_end_(round_down(stepper_->tick(), kBlockTicks) + kBlockTicks) {
+  if (const auto begun = std::exchange(stepper_->block, nullptr)) timekeeper_.take_times(*begun);
   for (Stage* stage : {&front_, &sending_, &closing_}) stage->release(stepper_->tick());
   for (std::size_t index = 0; Slice & slice : slices_) {
     slice.stage.release(stepper_->tick());
@@ -77,8 +78,11 @@ std::optional<Task> Pipeline::task_at_front(Tick tick, Nanos now) {
   const Tick open_ticks = tick - closing_.tick();
   const Nanos cost = std::clamp<Nanos>(tick_cost(), 1, kShortTask);
   const bool whole = !has_helpers_ || crew_ || cost < kShortTask;
-  if (open_ticks > (whole || tick == block_end_ || tick == begins_alone_ ? 0 : 1)) return std::nullopt;
+  const bool saves = wants_midway && tick % kBlockTicks != 0;
+  if (open_ticks > (whole || saves || tick == block_end_ || tick == begins_alone_ ? 0 : 1))
+    return std::nullopt;
   if (tick == block_end_) return Task{this, Kind::kCloseBlock, tick, 0, cost};
+  if (saves) return Task{this, Kind::kSaveMidway, tick, 0, cost};
   if (tick < limit && has_input(tick)) {
     if (ready_tick_ < tick) {
       ready_at_ = now;
@@ -245,6 +249,11 @@ void Pipeline::compute(Task& task, const RunView& view) {
       return stepper_->close_block();
     case Kind::kCutStub:
       return stepper_->cut_stub();
+    case Kind::kSaveMidway:
+      wants_midway = false;
+      stepper_->cut_stub();
+      timekeeper_.stamp(*stepper_->block);
+      return stepper_->save_midway();
     case Kind::kHelp:
       return;
   }
@@ -275,6 +284,10 @@ void Pipeline::finish_front(Task& task, const RunView& view) {
   if (task.kind == Kind::kCutStub) stub_reach_ = task.tick;
   if (task.kind == Kind::kCloseBlock) block_end_ += kBlockTicks;
   if (task.kind == Kind::kCutStub || task.kind == Kind::kCloseBlock) hand_back_block();
+  if (task.kind == Kind::kSaveMidway) {
+    context_.host->post_back(
+        [output = output_, made = std::move(stepper_->checkpoint)] { output->midway = made; });
+  }
   front_.release(task.stop);
 }
 

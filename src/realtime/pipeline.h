@@ -24,7 +24,7 @@ namespace myelin {
 inline constexpr Nanos kShortTask = kTickLength / 4;
 
 struct Task {
-  enum class Kind : std::uint8_t { kWhole, kOpen, kPiece, kSlice, kCloseBlock, kCutStub, kHelp };
+  enum class Kind : std::uint8_t { kWhole, kOpen, kPiece, kSlice, kCloseBlock, kCutStub, kSaveMidway, kHelp };
   Pipeline* pipeline = nullptr;
   Kind kind = Kind::kWhole;
   Tick tick = 0;
@@ -74,6 +74,7 @@ class Pipeline {
   std::atomic<Tick> turn = 0;                  // among the copies that give way
   std::atomic<Tick> stepped = 0;               // a robot's step ends here, and must be saved
   std::atomic<bool> wants_checkpoint = false;  // within two blocks
+  std::atomic<bool> wants_midway = false;      // a checkpoint within the open block
   // No more ticks begin. Gives the stepper up once those under way have ended, and until then null.
   std::shared_ptr<Stepper> halt();
 

@@ -19,7 +19,6 @@ constexpr Nanos kSilence = 5 * kAskingGap * kTickLength;
 constexpr Tick kLevel = 1;
 // The same once the burst is over. Giving way for less would cut the loops within a node again and again.
 constexpr Tick kNearlyLevel = kBlockTicks / 2;
-constexpr double kFarMore = 3;
 // Of the load that counts as lasting.
 constexpr Nanos kHalfLife = 20 * kMillisecond;
 
@@ -47,7 +46,7 @@ double Precedence::load(std::span<const Copy> copies) const {
     surge_of_first = std::max(surge_of_first, gives_way(copy.module) ? 0 : surge(copy));
   double cost = 0;
   for (const Copy& copy : copies) {
-    const bool is_left_behind = surge_of_first > 0 && surge(copy) > kFarMore * surge_of_first &&
+    const bool is_left_behind = surge_of_first > 0 && surge(copy) > kBurstSurge * surge_of_first &&
                                 standings_[copy.module].tick >= copy.tick + kNearlyLevel;
     cost += static_cast<double>(copy.tick_cost) * (is_left_behind ? surge_of_first / surge(copy) : 1);
   }
@@ -59,7 +58,7 @@ double Precedence::load(std::span<const Copy> copies) const {
 bool Precedence::skips(const Copy& copy, double surge_of_first, Nanos now) {
   constexpr Nanos kTimeForCheckpoint = kSecond;
   Standing& standing = standings_[copy.module];
-  if (surge_of_first == 0 || surge(copy) < kFarMore * std::max(surge_of_first, 1.0) ||
+  if (surge_of_first == 0 || surge(copy) < kBurstSurge * std::max(surge_of_first, 1.0) ||
       standing.tick < copy.tick + kNearlyLevel)
     return false;
   if (standing.skips_until == kNever)
@@ -102,7 +101,7 @@ Nanos Precedence::poll(std::span<const Copy> copies, Tick paced_limit, Nanos now
     const bool leads = leaders_[module] == context_.self;
     // Once there is time for both, two senders make up more of it than one.
     const bool level_goes_first = leads || !full;
-    const Tick level = overloaded || surge(copy) >= kFarMore ? kLevel : kNearlyLevel;
+    const Tick level = overloaded || surge(copy) >= kBurstSurge ? kLevel : kNearlyLevel;
     const bool twin_has_it = level_goes_first ? *standing.ahead_by > level : standing.tick + kLevel >= tick;
     if (twin_has_it && now < standing.heard_at + kSilence) {
       waiting.emplace_back(!leads, -tick, &copy);

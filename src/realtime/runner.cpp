@@ -68,6 +68,7 @@ void Runner::obey(RunnerOrders orders) {
   for (auto& page : std::exchange(orders.pages, {})) pages_.push_back(std::move(page));
   for (BlockPtr& block : std::exchange(orders.logged, {})) logged_.push_back(std::move(block));
   orders.wants_checkpoint |= orders_.wants_checkpoint;
+  orders.wants_midway |= orders_.wants_midway;
   orders_ = std::move(orders);
 }
 
@@ -206,6 +207,7 @@ Nanos Runner::steer(Tick paced_limit, std::uint32_t turn, Nanos now) {
   set(pipeline.needed_from, turn > 0 ? kMaxTick : has_twin() ? orders_.logged_end : 0);
   set(pipeline.stepped, active ? view_.stepped : 0);
   if (std::exchange(orders_.wants_checkpoint, false)) pipeline.wants_checkpoint = true;
+  if (std::exchange(orders_.wants_midway, false)) pipeline.wants_midway = true;
   if (!active) return kNever;
 
   const Nanos feed_again = feed_from_log(tick, now);

@@ -24,6 +24,7 @@ struct RunnerOutput {
   }
   bool heeded = true;  // until the copy starts over or ends
   std::function<void(const BlockPtr&, const CheckpointPtr&, const PageFilePtr&)> take_block;
+  CheckpointPtr midway;  // that it was asked for
   std::function<void()> absorbed_page;
   std::function<void(const std::string&)> fail;
 };
@@ -43,6 +44,7 @@ struct RunnerOrders {
   Tick room_until = 0;
   Tick pages_room_until = kMaxTick;  // this holds back logged ticks too
   bool wants_checkpoint = false;     // within two blocks
+  bool wants_midway = false;         // a checkpoint at once, within the open block
 };
 
 }  // namespace myelin

@@ -131,6 +131,8 @@ void Stepper::load(const Checkpoint& from, Parallel& parallel) {
   absorbed_ = 0;
   swept_.clear();
   if (!engine_ || (from.state.empty() && tick() != from.tick)) build(parallel);
+  block.reset();
+  if (from.tick % kBlockTicks != 0) return load_midway(from);
   if (!from.state.empty()) engine_->load(from.state);
   MYELIN_WELL_FORMED(tick() == from.tick);
   digest_ = from.digest;
@@ -138,7 +140,7 @@ void Stepper::load(const Checkpoint& from, Parallel& parallel) {
 }
 
 void Stepper::open_block() {
-  open_ = {.module = module_, .from = tick(), .previous = digest_};
+  open_ = {.module = module_, .from = round_down(tick(), kBlockTicks), .previous = digest_};
   makes_checkpoint_ = pages_ == 0 && (checkpoint_due(module_, open_.to()) ||
                                       may_be_forked(run_->options, open_.to() + kLongestReach));
   open_.spikes.reserve(kBlockTicks);
@@ -146,9 +148,9 @@ void Stepper::open_block() {
   open_.synaptic_events.reserve(kBlockTicks);
   record_.probes.clear();
   record_.actuators.clear();
-  recorded_.reset(tick());
-  unrecorded_.reset(tick());
-  for (Inflow& inflow : intake_) inflow.ticks.reset(tick() - inflow.reach);
+  recorded_.reset(open_.from);
+  unrecorded_.reset(open_.from);
+  for (Inflow& inflow : intake_) inflow.ticks.reset(open_.from - inflow.reach);
 }
 
 void Stepper::take_logged(const Block& logged) {
@@ -269,12 +271,13 @@ void Stepper::project(std::span<const NeuronId> fired) {
 
 void Stepper::cut_stub() {
   block = std::make_shared<Block>(open_);
-  MYELIN_CHECK(block->is_stub());
+  MYELIN_CHECK(open_.from < tick() && tick() < open_.to());
   const auto padded = [&](Raster spikes) {
     while (spikes.to() < open_.to()) spikes.close_tick();
     return encode_spikes(spikes, width_);
   };
-  RecordBlock record{open_.tick_digests.back(), padded(recorded_), record_.probes, record_.actuators};
+  RecordBlock record{open_.tick_digests.empty() ? 0 : open_.tick_digests.back(), padded(recorded_),
+                     record_.probes, record_.actuators};
   record.probes.resize(kBlockTicks * wiring_.probe_values);
   record.actuators.resize(kBlockTicks * wiring_.actuator_values);
   block->digest = record.digest;
@@ -382,10 +385,16 @@ void Stepper::decode_fired(ByteView recorded, ByteView unrecorded, Tick from,
 }
 
 void Stepper::recall(const std::vector<BlockPtr>& blocks) {
-  projected.reset(blocks.empty() ? tick() : blocks.front()->from);
+  projected.reset(blocks.empty() ? open_.from : blocks.front()->from);
   for (const BlockPtr& past : blocks) {
     decode_fired(decode_record_block(past->record).spikes, past->unrecorded, past->from,
                  std::bind_front(&Stepper::project, this));
+  }
+  while (projected.to() < tick()) {
+    sent_.clear();
+    std::ranges::merge(recorded_.at(projected.to()), unrecorded_.at(projected.to()),
+                       std::back_inserter(sent_));
+    project(sent_);
   }
   for (Raster& actuator : actuators) actuator.reset(tick());
 }

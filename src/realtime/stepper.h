@@ -46,6 +46,8 @@ class Stepper {
   void close_block();
   // In lock-step: gives what the open block has so far, which stays open.
   void cut_stub();
+  // Turns that stub into a checkpoint within the block, which load() takes too and then leaves in `block`.
+  void save_midway();
   // Sets `projected` from blocks, for ticks before a checkpoint that receivers may still need.
   void recall(const std::vector<BlockPtr>& blocks);
 
@@ -74,6 +76,7 @@ class Stepper {
   };
 
   void open_block();
+  void load_midway(const Checkpoint& from);
   void take_logged(const std::vector<Bytes>& intake, Tick to);
   void prepare_intake(Tick tick);
   void record();

@@ -49,6 +49,12 @@ void Timekeeper::finished(Tick from, Tick to, const Times& times, const RunView&
   }
 }
 
+void Timekeeper::take_times(const Block& begun) {
+  lateness_us_ = begun.lateness_us;
+  if (!begun.holdups.empty()) holdups_ = begun.holdups;
+  holdups_.node = context_.self;
+}
+
 void Timekeeper::stamp(Block& block) const {
   block.lateness_us = lateness_us_;
   block.clock = finished_.clock;

@@ -22,6 +22,8 @@ class Timekeeper {
   void finished(Tick from, Tick to, const Times& times, const RunView& view);
   // Gives the block that was just finished its times.
   void stamp(Block& block) const;
+  // For a block that another copy began.
+  void take_times(const Block& begun);
   // The thread time that a tick has lately taken. From any thread.
   Nanos cost() const { return cost_.load(std::memory_order_relaxed); }
   // The synaptic events of such a tick.

@@ -52,6 +52,7 @@ class WatchedEngine final : public Engine {
   }
   void load(ByteView state) override {
     engine_->load(state);
+    if (tick() % kBlockTicks != 0) ++Cluster::current()->tally().counts["leads taken within a block"];
     opened_ = tick();
   }
   Digest digest() const override {
