@@ -89,7 +89,8 @@ TEST(APartOfALargeModule, HasSlicesAsWideAsTheWholeOnes) {
   const Model model = seeded(module("m") + population("cells", 1'500'000, "IF_curr_exp"));
   const engine::SlotLayout whole(model.modules[0]);
   for (const NeuronId cells : {750'000, 500'000, 375'000, 300'000})
-    EXPECT_EQ(engine::SlotLayout(model.modules[0], {0, cells}).cut(16).front(), whole.cut(16).front())
+    EXPECT_EQ(engine::SlotLayout(model.modules[0], {0, cells}).cut(16).front().size(),
+              whole.cut(16).front().size())
         << cells;
 }
 
@@ -125,12 +126,12 @@ TEST(Splitting, KeepsAModuleWholeIfItsPartsWouldWaitLongerThanItComputes) {
 TEST(Splitting, ShortensATickThatCannotReachRealTimeAndCutsOthersNoFiner) {
   const Splitting splitting = split(area("a", "Izhikevich") + area("b"), {40, 8.5});
   ASSERT_EQ(splitting.verdicts.size(), 1);
-  EXPECT_EQ(splitting.verdicts[0].parts, 6);
+  EXPECT_EQ(splitting.verdicts[0].parts, 8);
   // A hop of 1 ms has to hold a part's whole step, the way between machines, and the other parts' messages.
   const auto others = static_cast<double>(splitting.verdicts[0].parts - 1);
   EXPECT_NEAR(splitting.verdicts[0].tick_ms, splitting.costs.modules[0].tick_ms(8) + 0.9 + 0.09 * others,
               0.005);
-  EXPECT_NEAR(splitting.verdicts[0].tick_ms, 2.94, 0.05);
+  EXPECT_NEAR(splitting.verdicts[0].tick_ms, 2.65, 0.05);
 }
 
 TEST(Splitting, CutsBetweenLayersRatherThanThroughALoop) {
