@@ -29,3 +29,12 @@ two more were rising at the end. A scale of 2.6% in place of 2.65% stayed calm.
 
 The spikes and events of `lab`, `mammal` and `cerebellar` stay within 1% of their runs'. The price is that a real cascade between circuits, as in that model's metastable state,
 is missed: it is costed as the ground state.
+
+A shorter spread does not bring it back. These are the miniature's spikes over 1.5 s, in millions a second at full size, where runs have 11 and 46:
+
+| Spread, ms | none | 8 | 15 | 30 |
+|---|---|---|---|---|
+| ground state | ignites, and stays at 110 | ignites, and stays at 125 | 10 | 10 |
+| metastable state | 8 to 26 | 9, with one burst of 45 | 9 | 10 |
+
+So the miniature ignites in the wrong one of the two. Only the whole model shows that state, and a run corrects its costs by what it measures.

@@ -30,8 +30,6 @@ constexpr std::size_t kCacheLine = 64;
 constexpr Nanos kLongEnough = 100 * kMillisecond;
 // Modules are sliced as for a node of this many threads.
 constexpr unsigned kUsualThreads = 8;
-// A spike's work grows with the time since the last at its synapses, and at first none has had a last.
-constexpr Tick kLearningLeadIn = 640;
 // A holder has the newest checkpoint, the one before, and room for the next.
 constexpr double kCheckpointsHeld = 3;
 constexpr int kShrinkings = 3;
@@ -394,7 +392,8 @@ Timed time_on_bench(const BenchJob& job, const std::function<void()>& before_bui
   const Tick each = settling + 2 + kTimedTicks;
   const auto ticks = static_cast<double>(lead_in + each * std::ssize(stretches));
   const Tick all_heard = lead_in;
-  if (std::ranges::any_of(rig.model.projections, &Projection::learns)) lead_in += kLearningLeadIn;
+  lead_in +=
+      learning_lead_in(setting.model, setting.wiring.modules[module], setting.segments, *stretches.front());
   for (Tick start = 0, stop = lead_in + each; const Stretch* stretch : stretches) {
     for (const Stimulus* stimulus : stimuli) {
       if (!stimulus->is_on(stretch->middle * steps)) continue;
@@ -416,7 +415,9 @@ Timed time_on_bench(const BenchJob& job, const std::function<void()>& before_bui
   double thinned = std::min(1.0, setting.share / affordable);
   if (steps > 1) {
     const double fewest = kFewestTimedNeurons / rig.model.modules[0].size();
-    thinned = std::min(thinned, std::max(fewest, setting.most_ticks / (kFineStepWork * ticks)) / affordable);
+    thinned = std::min(
+        thinned,
+        std::max(fewest, setting.most_ticks / (kFineStepWork * static_cast<double>(planned))) / affordable);
   }
   for (int attempt = 0;; ++attempt) {
     double scale = affordable * thinned;
@@ -454,6 +455,22 @@ Timed time_on_bench(const BenchJob& job, const std::function<void()>& before_bui
 }
 
 }  // namespace
+
+Tick learning_lead_in(const Model& model, const ModuleWiring& wiring, const Segments& segments,
+                      const Stretch& stretch) {
+  constexpr double kSpikesOfEach = 3;
+  constexpr double kShortest = 64;
+  constexpr double kLongest = 640;
+  double ticks = 0;
+  for (const std::uint32_t index : wiring.projections) {
+    const Projection& projection = model.projections[index];
+    if (!projection.learns()) continue;
+    const Group& from = projection.from;
+    const double rate = spikes_of(segments, stretch.rates, from.module, from.ranges) / from.size();
+    ticks = std::max({ticks, kShortest, kSpikesOfEach / std::max(rate, kSpikesOfEach / kLongest)});
+  }
+  return std::llround(ticks);
+}
 
 Timings time_module(const BenchSetting& setting, ModuleId module, const std::vector<const Stimulus*>& stimuli,
                     const std::vector<const Stretch*>& stretches) {

@@ -42,4 +42,9 @@ struct BenchJob {
 // Each on one of the team's threads, and all in memory together. No two may share a yardstick.
 std::vector<Timings> time_side_by_side(const std::vector<BenchJob>& jobs, Parallel& team);
 
+// A spike's work grows with the time since the last at its synapses, and at first none has had a last. So a
+// module that learns is timed only after this many ticks.
+Tick learning_lead_in(const Model& model, const ModuleWiring& wiring, const Segments& segments,
+                      const Stretch& stretch);
+
 }  // namespace myelin::trial

@@ -130,8 +130,14 @@ class Trial {
         plasticity.pairs_spikes()
             ? spikes_of(segments_, firing_.mean, to.module, to.ranges) * projection.synapses() / to.size()
             : 0;
-    return (events + pairs) *
-           (plasticity.is_modulated() || !plasticity.drawn.empty() ? kOneByOne : kInKernel);
+    // At a fine step a spike may have thousands of rows, each of which is looked up.
+    const double rows = model_.steps_of(to) == 1 ? 0
+                                                 : spikes_of(segments_, firing_.mean, projection.from.module,
+                                                             projection.from.ranges) *
+                                                       (projection.max_delay - projection.min_delay + 1);
+    return rows * kOneByOne +
+           (events + pairs) *
+               (plasticity.is_modulated() || !plasticity.drawn.empty() ? kOneByOne : kInKernel);
   }
 
   Nanos time_for(ModuleId module) const {

@@ -232,6 +232,18 @@ TEST(Trial, TimesASparsePlasticModuleWithFewerSourcesToo) {
   EXPECT_GT(cost.cores, 0);
 }
 
+TEST(Trial, GivesSynapsesAShorterPastIfTheirSourcesAreFast) {
+  const Model model = plastic(kPlasticRules[0], "'all_to_all'", 300, 3);
+  const Segments segments(model);
+  const auto at_hz = [&](float rate) {
+    return learning_lead_in(model, Wiring(model).modules[0], segments,
+                            {.rates = std::vector(segments.size(), rate / 1000)});
+  };
+  EXPECT_EQ(at_hz(0), 640);
+  EXPECT_EQ(at_hz(20), 150);
+  EXPECT_EQ(at_hz(1000), 64);
+}
+
 TEST(Trial, CostsAPlasticModuleWhenThereIsNoTimeToGiveItAPast) {
   for (const char* rule : kPlasticRules) {
     const double cores = run_trial(plastic(rule, "'all_to_all'", 300, 3), {.most_time = 0}).modules[0].cores;
