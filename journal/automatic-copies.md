@@ -26,4 +26,10 @@ Building a module takes no time there, and no module has pages, so a real loss u
 ## The default
 
 It stays 2. At 85% two copies keep pace and hide a loss wholly, and `auto` gives that up for nothing. At 120% only `auto` keeps pace. That also suggests that 80% is too early to stop a copy on quiet machines.
-I kept it, since it is the load at which modules move too, and noisy machines are late well before 100%. The loss of a machine with large learning modules was not timed.
+I kept it, since it is the load at which modules move too, and noisy machines are late well before 100%.
+
+Real machines then spoke against `auto` more strongly. On 35 noisy ones, a third of which had 20 to 70% stolen, the full `lab --plastic` took 2.70 s a second with two copies, 4.49 with `auto` and 4.54 with one.
+That was one run each, and the last two had a node that hung. Machines were under half busy: the slowest one set the pace, and no twin hid it.
+A storing copy of a large learning module took [11 s to take over](reserves-with-pages.md).
+
+Copies used to return as soon as their nodes had room, which a late run's waiting nodes always seem to have. They now also wait for eight periods on time.
