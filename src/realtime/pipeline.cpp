@@ -50,7 +50,11 @@ Pipeline::Pipeline(TickContext& context, ModuleId module, std::shared_ptr<Steppe
 
 std::shared_ptr<Stepper> Pipeline::halt() {
   halted_ = true;
-  return front_.take(closing_.tick()) ? std::move(stepper_) : nullptr;
+  const Tick tick = closing_.tick();
+  if (!front_.take(tick)) return nullptr;
+  if (closing_.free_at()) return std::move(stepper_);
+  front_.release(tick);
+  return nullptr;
 }
 
 Tick Pipeline::known_until(FeedId feed, Tick tick) const {
@@ -79,6 +83,7 @@ std::optional<Task> Pipeline::task_at_front(Tick tick, Nanos now) {
   const Nanos cost = std::clamp<Nanos>(tick_cost(), 1, kShortTask);
   const bool whole = !has_helpers_ || crew_ || cost < kShortTask;
   const bool saves = wants_midway && tick % kBlockTicks != 0;
+  if (whole && !closing_.free_at()) return std::nullopt;
   if (open_ticks > (whole || saves || tick == block_end_ || tick == begins_alone_ ? 0 : 1))
     return std::nullopt;
   if (tick == block_end_) return Task{this, Kind::kCloseBlock, tick, 0, cost};
@@ -117,6 +122,7 @@ void Pipeline::offer(Choice& choice) {
     choice.offer(task, 2 * task.tick - lead + (in_cache ? 0 : loyalty) + gives_way, count);
   };
   const Tick opened = front_.tick();
+  if (has_block_to_encode_) offer({this, Kind::kEncodeBlock, closing_.tick()}, sends_, true);
   if (closing_.tick() < opened) {
     const Nanos cost = std::clamp<Nanos>(tick_cost() / std::ssize(slices_), 1, kShortTask);
     for (std::size_t index = 0; const Slice& slice : slices_) {
@@ -143,6 +149,7 @@ bool Pipeline::take(Task& task, unsigned thread) {
   task.began = context_.host->now();
   task.stop = task.tick;
   if (task.kind == Kind::kHelp) return true;
+  if (task.kind == Kind::kEncodeBlock) return has_block_to_encode_.exchange(false);
   if (task.kind == Kind::kSlice) {
     if (!slices_[task.index].stage.take(task.tick)) return false;
     slices_[task.index].thread.store(thread, std::memory_order_relaxed);
@@ -246,7 +253,11 @@ void Pipeline::compute(Task& task, const RunView& view) {
       for (Bytes& room : checkpoint_rooms_->take()) stepper_->rooms.push_back(std::move(room));
       // In a late run, waiting a block for fresh memory to be touched aside would cost more than it saves.
       if (limit > task.tick + kBlockTicks && wants_checkpoint.exchange(false)) stepper_->add_checkpoint();
-      return stepper_->close_block();
+      task.encodes_later =
+          has_helpers_ && !crew_ && tick_cost() > 2 * kShortTask && stepper_->may_encode_later();
+      return task.encodes_later ? stepper_->end_block() : stepper_->close_block();
+    case Kind::kEncodeBlock:
+      return stepper_->encode_block();
     case Kind::kCutStub:
       return stepper_->cut_stub();
     case Kind::kSaveMidway:
@@ -264,6 +275,9 @@ bool Pipeline::finish(Task& task, const RunView& view) {
     times_[task.tick % 2].thread_time += context_.host->now() - task.began;
   if (task.kind == Kind::kSlice) {
     slices_[task.index].stage.release(task.tick + 1);
+  } else if (task.kind == Kind::kEncodeBlock) {
+    hand_back_block();
+    closing_.release(closing_.tick());
   } else if (task.kind != Kind::kPiece || pieces_.finish_one()) {
     finish_front(task, view);
   }
@@ -283,7 +297,12 @@ void Pipeline::finish_front(Task& task, const RunView& view) {
   }
   if (task.kind == Kind::kCutStub) stub_reach_ = task.tick;
   if (task.kind == Kind::kCloseBlock) block_end_ += kBlockTicks;
-  if (task.kind == Kind::kCutStub || task.kind == Kind::kCloseBlock) hand_back_block();
+  if (task.encodes_later) {
+    MYELIN_CHECK(closing_.take(task.tick));
+    has_block_to_encode_ = true;
+  } else if (task.kind == Kind::kCutStub || task.kind == Kind::kCloseBlock) {
+    hand_back_block();
+  }
   if (task.kind == Kind::kSaveMidway) {
     context_.host->post_back(
         [output = output_, made = std::move(stepper_->checkpoint)] { output->midway = made; });

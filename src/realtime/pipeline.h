@@ -6,7 +6,8 @@
 //   open ──▶ pieces ──▶ slices ──▶ send (after the slices that send) ──▶ close (after all)
 //
 // The next tick may open before this one is closed, so slices can be a tick apart. Only at the end of a block
-// must they all meet, for the digest of the state.
+// must they all meet, for the digest of the state. A large module's block is encoded beside its next two
+// ticks.
 //
 // A tick of several rounds is one task too, whatever it costs. Other threads help with it in a Crew.
 #pragma once
@@ -24,7 +25,17 @@ namespace myelin {
 inline constexpr Nanos kShortTask = kTickLength / 4;
 
 struct Task {
-  enum class Kind : std::uint8_t { kWhole, kOpen, kPiece, kSlice, kCloseBlock, kCutStub, kSaveMidway, kHelp };
+  enum class Kind : std::uint8_t {
+    kWhole,
+    kOpen,
+    kPiece,
+    kSlice,
+    kCloseBlock,
+    kEncodeBlock,
+    kCutStub,
+    kSaveMidway,
+    kHelp
+  };
   Pipeline* pipeline = nullptr;
   Kind kind = Kind::kWhole;
   Tick tick = 0;
@@ -34,6 +45,7 @@ struct Task {
   Nanos began = 0;
   Tick stop = 0;  // how far it has come
   std::size_t pieces = 0;
+  bool encodes_later = false;
 };
 
 // The tasks that are ready on a node, as one thread sees them.
@@ -144,7 +156,7 @@ class Pipeline {
 
   alignas(64) Stage front_;  // opening, until its pieces are done, and all that needs the module to itself
   Stage sending_;
-  Stage closing_;
+  Stage closing_;  // which is also held until a block is encoded
   PiecePool pieces_{context_.run->nodes[context_.self].threads};
   std::atomic<Tick> block_end_;
   std::atomic<Tick> input_until_ = 0;  // at least
@@ -154,6 +166,7 @@ class Pipeline {
   std::atomic<Tick> stub_reach_ = -1;
   std::atomic<Tick> ready_tick_ = -1;
   std::atomic<Nanos> ready_at_ = 0;
+  std::atomic<bool> has_block_to_encode_ = false;
   std::atomic<bool> halted_ = false;
 
   std::array<Timekeeper::Times, 2> times_;  // by the tick's parity

@@ -140,6 +140,17 @@ void Stepper::load(const Checkpoint& from, Parallel& parallel) {
 }
 
 void Stepper::open_block() {
+  open_intake();
+  open_record();
+}
+
+void Stepper::open_intake() {
+  const Tick from = round_down(tick(), kBlockTicks);
+  intake_to_ = from + kBlockTicks;
+  for (Inflow& inflow : intake_) inflow.ticks.reset(from - inflow.reach);
+}
+
+void Stepper::open_record() {
   open_ = {.module = module_, .from = round_down(tick(), kBlockTicks), .previous = digest_};
   makes_checkpoint_ = pages_ == 0 && (checkpoint_due(module_, open_.to()) ||
                                       may_be_forked(run_->options, open_.to() + kLongestReach));
@@ -150,7 +161,6 @@ void Stepper::open_block() {
   record_.actuators.clear();
   recorded_.reset(open_.from);
   unrecorded_.reset(open_.from);
-  for (Inflow& inflow : intake_) inflow.ticks.reset(open_.from - inflow.reach);
 }
 
 void Stepper::take_logged(const Block& logged) {
@@ -177,7 +187,7 @@ Tick Stepper::take_intake(std::size_t index, const Track& heard, const Track& ow
     if (intake.to() >= stop - inflow.reach) break;
     if (track->end_from(intake.to()) == intake.to()) continue;
     // All that the block needs is taken, so that a long link's track is visited once for each frame.
-    track->read(intake.to(), open_.to() - inflow.reach, [&](Track::Values values) {
+    track->read(intake.to(), intake_to_ - inflow.reach, [&](Track::Values values) {
       if (inflow.is_link && !values.empty()) values = fired_within(unpacked(values, unpacked_), inflow.hull);
       inflow.has_gaps && !values.empty() ? intake.push_within(values, inflow.feed->senders)
                                          : intake.push(values);
@@ -295,12 +305,31 @@ void Stepper::cut_stub() {
 
 void Stepper::close_block() {
   MYELIN_CHECK(tick() == open_.to());
-  const std::vector<Digest> state{engine_->digest()};
-  record_.spikes = encode_spikes(recorded_, width_);
-  open_.unrecorded = encode_spikes(unrecorded_, width_);
   open_.intake.reserve(intake_.size());
   for (const Inflow& inflow : intake_) open_.intake.push_back(inflow.feed->encode(inflow.ticks));
-  for (const ByteView part : {bytes_of(state), bytes_of(record_.spikes), bytes_of(open_.unrecorded),
+  encode_record(engine_->digest());
+  open_intake();
+}
+
+void Stepper::end_block() {
+  MYELIN_CHECK(tick() == open_.to() && may_encode_later());
+  ended_state_ = engine_->digest();
+  ended_intake_.resize(intake_.size());
+  for (std::size_t index = 0; Inflow & inflow : intake_) std::swap(inflow.ticks, ended_intake_[index++]);
+  open_intake();
+}
+
+void Stepper::encode_block() {
+  for (std::size_t index = 0; const Inflow& inflow : intake_)
+    open_.intake.push_back(inflow.feed->encode(ended_intake_[index++]));
+  encode_record(ended_state_);
+}
+
+void Stepper::encode_record(Digest state) {
+  const std::vector<Digest> states{state};
+  record_.spikes = encode_spikes(recorded_, width_);
+  open_.unrecorded = encode_spikes(unrecorded_, width_);
+  for (const ByteView part : {bytes_of(states), bytes_of(record_.spikes), bytes_of(open_.unrecorded),
                               bytes_of(record_.probes), bytes_of(record_.actuators)}) {
     digest_ = hash(part, digest_);
   }
@@ -311,7 +340,7 @@ void Stepper::close_block() {
   if (makes_checkpoint_) make_checkpoint(engine_->save(take_room(checkpoint_bytes_)), {});
   if (page_due(tick())) cut_page();
   rooms.clear();
-  open_block();
+  open_record();
 }
 
 void Stepper::make_checkpoint(Bytes state, std::vector<Digest> pages) {

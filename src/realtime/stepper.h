@@ -44,6 +44,13 @@ class Stepper {
   void close();
   // Once the open block is computed.
   void close_block();
+  // Or the same in two halves, if it ends with no state to save. Ticks may be opened and advanced between
+  // them and during the second, which encodes the spikes, but none may be closed.
+  bool may_encode_later() const {
+    return !makes_checkpoint_ && !page_due(tick()) && !saves_stubs(run_->options);
+  }
+  void end_block();
+  void encode_block();
   // In lock-step: gives what the open block has so far, which stays open.
   void cut_stub();
   // Turns that stub into a checkpoint within the block, which load() takes too and then leaves in `block`.
@@ -76,10 +83,13 @@ class Stepper {
   };
 
   void open_block();
+  void open_intake();
+  void open_record();
   void load_midway(const Checkpoint& from);
   void take_logged(const std::vector<Bytes>& intake, Tick to);
   void prepare_intake(Tick tick);
   void record();
+  void encode_record(Digest state);
   Bytes take_room(std::size_t bytes);
   std::optional<std::size_t> page_due(Tick tick) const;
   void cut_page();
@@ -116,6 +126,11 @@ class Stepper {
 
   Digest digest_ = 0;
   std::vector<Inflow> intake_;
+  Tick intake_to_ = 0;
+  // Between the halves of closing a block.
+  Digest ended_state_ = 0;
+  std::vector<Raster> ended_intake_;
+
   Raster recorded_;
   Raster unrecorded_;
   RecordBlock record_;
