@@ -11,7 +11,8 @@ Rebalancing Controller::review() {
   const auto is_open = [&] { return change.place.moves.empty(); };
   if (is_open()) change.place = repair_placement(context_, detector_);
   if (is_open()) change = leads_.review();
-  if (is_open()) change.place = choose_reserves(context_, detector_);
+  // A new reserve fetches a whole tail from nodes that have no time to spare.
+  if (is_open() && !leads_.is_catching_up()) change.place = choose_reserves(context_, detector_);
   if (is_open()) change = second_copies_.review();
   if (is_open()) change = rebalancer_.review();
   for (const NodeId node : change.still_slow) detector_.find_still_slow(node);

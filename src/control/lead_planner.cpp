@@ -182,13 +182,15 @@ Rebalancing LeadPlanner::share_out(const Costs& costs) const {
   return shared;
 }
 
-// It is the module's second sender until both holders are as far.
+bool LeadPlanner::goes_first(ModuleId module, NodeId node) const {
+  const CopyStatus* status = at_work(module, node);
+  return status != nullptr && status->live && !status->follows;
+}
+
+// It is the module's second sender until both holders have caught up.
 bool LeadPlanner::is_needed(ModuleId module, NodeId helper) const {
-  const std::optional<Tick> own = detector_.lag(module, helper);
-  const Homes staying = context_.placement.staying(module);
-  const auto [least, most] = std::minmax({detector_.lag(module, staying[0]).value_or(kMaxTick),
-                                          detector_.lag(module, staying[1]).value_or(kMaxTick)});
-  return own && *own <= least + kTellingLag && most > *own + kTellingLag;
+  const auto has_caught_up = [&](NodeId node) { return goes_first(module, node); };
+  return has_caught_up(helper) && !std::ranges::all_of(context_.placement.staying(module), has_caught_up);
 }
 
 // A helper's disk counts for saving, so it may have the only second copy of saved ticks.
@@ -209,9 +211,7 @@ NodeId LeadPlanner::leader_after(ModuleId module, NodeId leader, const Costs& co
   const Holder* present = context_.placement.find(module, leader);
   if (present == nullptr || !present->helps) return on_time ? kNoNode : leader;
   for (const NodeId node : context_.placement.staying(module)) {
-    const CopyStatus* status = at_work(module, node);
-    if (status != nullptr && status->live && !status->follows &&
-        costs.loads[node] <= (on_time ? 1 : kFullLoad))
+    if (goes_first(module, node) && costs.loads[node] <= (on_time ? 1 : kFullLoad))
       return on_time ? kNoNode : node;
   }
   return leader;
@@ -260,6 +260,11 @@ bool LeadPlanner::smooth(std::vector<double>& work) {
   return 4 * fallen >= work.size();
 }
 
+bool LeadPlanner::is_catching_up() const {
+  constexpr Nanos kLongestCatchingUp = 5 * kSecond;
+  return nearly_on_time_at_ < late_at_ && context_.now < nearly_on_time_at_ + kLongestCatchingUp;
+}
+
 Rebalancing LeadPlanner::review() {
   const RunOptions& options = context_.run->options;
   if (!options.paced || options.copies != 2 || !context_.running()) return {};
@@ -267,6 +272,7 @@ Rebalancing LeadPlanner::review() {
   const Costs costs = measure();
   const Nanos now = context_.now;
   if (costs.lateness > kTellingLag) late_at_ = now;
+  if (costs.lateness <= kBlockTicks) nearly_on_time_at_ = now;
   const bool pressed =
       costs.bursts || (costs.lateness > kBlockTicks &&
                        LeadBalance(costs.work, costs.load_of_thread, costs.leaders).pace() > kFullLoad);

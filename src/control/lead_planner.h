@@ -12,6 +12,8 @@ class LeadPlanner {
       : context_(context), detector_(detector) {}
 
   Rebalancing review();
+  // The run has lately fallen far behind, as of the last review.
+  bool is_catching_up() const;
 
  private:
   // Of the newest ticks alone: a burst is over before any average has caught up with it.
@@ -39,6 +41,7 @@ class LeadPlanner {
   bool smooth(std::vector<double>& work);
   LeadBalance::Candidates candidates(const Costs& costs, Source last) const;
   Rebalancing share_out(const Costs& costs) const;
+  bool goes_first(ModuleId module, NodeId node) const;
   bool is_needed(ModuleId module, NodeId helper) const;
   bool is_safe_without_helpers(ModuleId module) const;
   NodeId leader_after(ModuleId module, NodeId leader, const Costs& costs) const;
@@ -52,6 +55,7 @@ class LeadPlanner {
   std::vector<double> work_;            // by module, over the last few reviews
   Nanos planned_at_ = INT64_MIN;
   Nanos late_at_ = context_.now;
+  Nanos nearly_on_time_at_ = context_.now;
   Nanos next_plan_ = 0;
 };
 

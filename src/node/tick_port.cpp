@@ -8,11 +8,16 @@
 namespace myelin {
 namespace {
 
-// Those that this node may be called to help with, as far as they leave it half of its memory. Building one
-// takes as long as most of a burst.
+// Those that this node may be called to help with, as far as they leave it half of its memory. Building them
+// takes a good part of a burst. On a node that has work it would make ticks late.
 std::vector<ModuleId> modules_to_keep_built(const RunContext& context) {
   const Blueprint& run = *context.run;
-  if (run.options.stay || context.progress.over()) return {};
+  const auto computes_here = [&](const std::vector<Holder>& holders) {
+    return std::ranges::count(holders, Holder{context.self, true}) > 0;
+  };
+  if (run.options.stay || context.progress.over() ||
+      std::ranges::any_of(context.placement.holders, computes_here))
+    return {};
   MemoryBudget memory(run, run.wiring, context.placement,
                       [&](NodeId /*self*/) { return context.host.memory_limit() / 2; });
   std::vector<ModuleId> modules;

@@ -94,6 +94,26 @@ TEST_F(LateRunWithReservesTest, AHelperGoesOnceBothHoldersHaveCaughtUpThoughTheR
   EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
 }
 
+TEST_F(LateRunWithReservesTest, AHelperTakesALostHoldersPlaceAndANewReserveWaitsUntilTheRunIsOnTime) {
+  work = {4, 4};
+  set_lag(200);
+  machines[1].memory = -1;
+  play(300 * kMillisecond);
+  const ModuleId helped = std::ranges::any_of(context.placement.extras(0), &Holder::helps) ? 0 : 1;
+  const NodeId helper = context.placement.reserve(helped);
+  work = {0.2, 0.2};
+  machines[helper].lag = 215;
+  for (int review = 0; review < 60; ++review) {
+    play(25 * kMillisecond);
+    ASSERT_TRUE(context.placement.find(helped, helper)->computes);
+  }
+  EXPECT_EQ(context.placement.twin(helped, 0), helper);
+  EXPECT_EQ(context.placement.reserve(helped), helper);
+  set_lag(-8);
+  play(200 * kMillisecond);
+  EXPECT_NE(context.placement.reserve(helped), helper);
+}
+
 class PoorSpareTest : public LateRunTest {
  protected:
   PoorSpareTest()
