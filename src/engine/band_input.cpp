@@ -86,7 +86,7 @@ void BandInput::prefetch_index() const {
   burst.fetch();
   for (const Channel& channel : channels_) {
     burst.add(channel.first, 1);
-    burst.add(channel.waiting.data(), channel.waiting.size());
+    __builtin_prefetch(static_cast<const void*>(channel.waiting.data()));
   }
   for (const WaitingSynapses& waiting : waiting_) {
     burst.add(&waiting.bundle->targets, 1);

@@ -88,9 +88,9 @@ HWY_NOINLINE std::uint32_t* count_coarsely(const PoissonTable::Coarse& table, co
         hn::TableLookupBytes(lows, places) ^ hn::ShiftLeft<8>(hn::TableLookupBytes(highs, places));
     const auto count = hn::Min(drawn, entries) & low_bits;
     hn::Store(count, halves, counts.data() + at);
-    if (HWY_UNLIKELY(
-            !hn::AllFalse(bytes, hn::BitCast(bytes, count) == hn::Set(bytes, PoissonTable::kUndecided))))
-      *undecided++ = at;
+    *undecided = at;
+    undecided +=
+        hn::AllFalse(bytes, hn::BitCast(bytes, count) == hn::Set(bytes, PoissonTable::kUndecided)) ? 0 : 1;
   }
   return undecided;
 }

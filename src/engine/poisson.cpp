@@ -52,10 +52,10 @@ PoissonTable::Coarse take_coarse_table(std::vector<double>& shares) {
   const double total = std::accumulate(shares.begin(), shares.end(), 0.0);
   for (double& share : shares) share *= kHalfWords / total;
   // An entry may have to give its own place once more than it is asked to.
-  std::vector<double> whole;
+  std::vector<double> whole(kSize);
   for (std::uint32_t count = 0; count < PoissonTable::kUndecided; ++count)
-    whole.push_back(std::max(std::floor(shares[count]) - 1, 0.0));
-  whole.push_back(kHalfWords - std::accumulate(whole.begin(), whole.end(), 0.0));
+    whole[count] = std::max(std::floor(shares[count]) - 1, 0.0);
+  whole.back() = kHalfWords - std::accumulate(whole.begin(), whole.end(), 0.0);
   PoissonTable::Coarse table{};
   std::ranges::copy(alias_table(whole, kHalfWords), table.begin());
   for (std::uint32_t place = 0; place < kSize; ++place) {
