@@ -25,12 +25,17 @@ void put(Files& files, RunId run, const PutChunk& chunk) {
     throw DiskError(path + " has not been written whole");
 }
 
-// A segment for each module. The node joins them when it opens the run.
-void put(Files& files, RunId run, const PutTail& request) {
+std::vector<LogRecord> records_in(const PutTail& request) {
   const auto& [checkpoint, blocks] = request.tail.fields();
   MYELIN_WELL_FORMED((checkpoint || !blocks.empty()) && std::ranges::count(blocks, nullptr) == 0);
   std::vector<LogRecord> records(blocks.begin(), blocks.end());
   if (checkpoint) records.emplace_back(checkpoint);
+  return records;
+}
+
+// A segment for each module. The node joins them when it opens the run.
+void put(Files& files, RunId run, const PutTail& request) {
+  const std::vector<LogRecord> records = records_in(request);
   append_to_segment(files, run, key_of(records.back()).module, !request.continues, records);
 }
 
@@ -40,6 +45,33 @@ void put(Files& files, RunId run, const PutLog& request) {
 }
 
 void put(Files& files, RunId run, const PutPage& page) { write_module_file(files, run, page.id, page.file); }
+
+void restore(Files& files, RunId run, const PutChunk& chunk) {
+  MYELIN_WELL_FORMED(chunk.stream != kLogStream && chunk.items.size() == items_per_chunk(chunk.stream));
+  put(files, run, chunk);
+}
+
+void restore(Files& files, RunId run, const PutPage& page) { put(files, run, page); }
+
+void restore(Files& files, RunId run, const PutSnapshot& request) {
+  MYELIN_WELL_FORMED(request.snapshot.checkpoint);
+  write_snapshot(files, run, request.number, request.snapshot);
+}
+
+// The node may be writing its own segments. This file counts only once it is whole, as a kept tail.
+void restore(Files& files, RunId run, const PutTail& request) {
+  const std::vector<LogRecord> records = records_in(request);
+  const auto path_with = [&](const char* prefix) {
+    return fmt::format("{}/{}recomputed-{}", layout::module_log(run), prefix, key_of(records.back()).module);
+  };
+  const std::string path = path_with(kTemporaryPrefix);
+  if (!request.continues) files.remove(path);
+  Bytes bytes = request.continues ? Bytes() : file_header(FileKind::kModuleLog, run);
+  for (const LogRecord& record : records) append_record(bytes, encode(record), run);
+  files.append(path, bytes);
+  files.sync(path);
+  if (request.tail.checkpoint) files.rename(path, path_with(layout::kKeptPrefix));
+}
 
 // Nothing is recomputed from a block after the snapshot's tick.
 BlockPtr abridge(Files& files, const BlockPtr& spilled, Tick tick) {
@@ -100,7 +132,12 @@ ForkAnswer serve(Files& files, RunId run, const ForkRequest& request, const Trus
   const auto read = [&](const GetPage& page) {
     return ForkAnswer{.page = read_module_file(files, run, page.id)};
   };
-  return std::visit(Overloaded{fetch, read, store}, request);
+  const auto put_back = [&](const Restore& part) {
+    if (!files.exists(layout::setup(run))) throw RunError("it does not have the run");
+    std::visit([&](const auto& content) { restore(files, run, content); }, part.content);
+    return ForkAnswer{};
+  };
+  return std::visit(Overloaded{fetch, read, put_back, store}, request);
 }
 
 std::vector<ForkRequest> split_request(ForkRequest request) {

@@ -20,7 +20,7 @@ struct GetPage {
   MYELIN_FIELDS(id)
 };
 
-// The others are refused for a run that the disk has a setup of.
+// The next four are refused for a run that the disk has a setup of.
 
 struct PutChunk {
   StreamId stream = 0;
@@ -48,7 +48,21 @@ struct PutPage {
   MYELIN_FIELDS(id, file)
 };
 
-using ForkRequest = std::variant<GetSnapshots, PutChunk, PutTail, PutLog, GetPage, PutPage>;
+struct PutSnapshot {
+  std::uint32_t number = 0;
+  Snapshot snapshot;
+  MYELIN_FIELDS(number, snapshot)
+};
+
+// Only for a run that the disk has a setup of: part of a module that a command has recomputed. A chunk comes
+// whole, and a "page" may be any of the module's files.
+struct Restore {
+  using Content = std::variant<PutChunk, PutTail, PutPage, PutSnapshot>;
+  Content content;
+  MYELIN_FIELDS(content)
+};
+
+using ForkRequest = std::variant<GetSnapshots, PutChunk, PutTail, PutLog, GetPage, PutPage, Restore>;
 
 struct ForkAnswer {
   std::vector<Snapshot> snapshots;

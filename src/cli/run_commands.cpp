@@ -122,8 +122,8 @@ void replay(Arguments& arguments, const std::vector<std::string>& probes) {
 }
 
 bool supervise_resumed(RunFolder& folder, const CallOffWatch& stops, const GoneNodes& gone, Tick end,
-                       std::unique_ptr<NodeQueue>& held) {
-  for (Supervisor::Attempt attempt{gone};;) {
+                       std::unique_ptr<NodeQueue>& held, bool mended) {
+  for (Supervisor::Attempt attempt{.gone = gone, .mended = mended};;) {
     try {
       Supervisor supervisor(folder.as_it_is_now(), Supervisor::Mode::kResume, end);
       supervisor.heed(stops);
@@ -188,16 +188,16 @@ void resume(Arguments& arguments) {
     held = take_nodes_to_resume(folder, arguments.options.without, arguments.options.wait);
   }
   fit_to_nodes(folder, arguments.options.without, end);
-  const auto go_on = [&] {
-    const bool complete = supervise_resumed(folder, stops, arguments.options.without, end, held);
+  const auto go_on = [&](bool mended) {
+    const bool complete = supervise_resumed(folder, stops, arguments.options.without, end, held, mended);
     if (!complete && RunFolder::holds_run(folder.path())) secure_snapshots(folder);
     exit_unless(complete);
   };
   try {
-    go_on();
+    go_on(false);
   } catch (const RunError& failure) {
     if (!mend_after(failure, folder)) throw;
-    go_on();
+    go_on(true);
   }
   // Nodes that went on have checked the chunks, but have not stayed long enough for the rest.
   if (at_end) {

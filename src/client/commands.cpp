@@ -119,10 +119,20 @@ void Commands::send_opens(Outbox& out) {
   if (all_opened) open_.reset();
 }
 
+void Commands::send_restoring(Outbox& out) {
+  if (!restoring_ || cluster_.stored() || !out.every(4 * kRepeatPeriod, restoring_at_)) return;
+  std::vector<NodeId> nodes = cluster_.members();
+  for (const auto& [module, node] : restoring_->stored) {
+    if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+  }
+  out.send(nodes, *restoring_);
+}
+
 void Commands::poll(Outbox& out) {
   if (resume_ && cluster_.known() && cluster_.progress().clock != resume_->after_clock) resume_.reset();
   if (!resume_ && cluster_.ended()) stopping_ = false;
   send_pieces(out);
+  send_restoring(out);
   for (NodeId node = 0; !open_ && cluster_.leader() == kNoNode && node < opens_.size(); ++node) {
     if (!is_open(node)) open_ = Opening{false};
   }

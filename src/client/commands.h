@@ -16,6 +16,8 @@ class Commands {
   void resume(msg::Resume resume);
   // Until the run is over.
   void stop();
+  // Until it is called with nothing.
+  void restore(std::optional<msg::Restoring> restoring) { restoring_ = std::move(restoring); }
 
   void receive(NodeId from, const msg::ParcelRequest& request) { requests_.emplace_back(from, request); }
   void poll(Outbox& out);
@@ -25,6 +27,7 @@ class Commands {
   bool is_open(NodeId node) const;
   void send_opens(Outbox& out);
   void send_pieces(Outbox& out);
+  void send_restoring(Outbox& out);
 
   struct Sent {
     Nanos again = 0;
@@ -44,6 +47,8 @@ class Commands {
   std::vector<Sent> opens_;  // by node
   std::vector<std::pair<NodeId, msg::ParcelRequest>> requests_;
   std::optional<msg::Resume> resume_;
+  std::optional<msg::Restoring> restoring_;
+  Nanos restoring_at_ = 0;
   bool stopping_ = false;
   Nanos next_ = 0;
 };

@@ -82,6 +82,12 @@ void Coordinator::receive(const msg::Resume& resume) {
   if (leads()) resume_ = resume;
 }
 
+void Coordinator::receive(const msg::Restoring& restoring) {
+  if (!leads()) return;
+  loss_since_ = kNever;
+  restored_ = restoring.stored;
+}
+
 void Coordinator::receive(const msg::Stop& stop) {
   if (!leads() || stop.clock != ledger_.progress().clock) return;
   if (std::exchange(stop_clock_, stop.clock) != stop.clock) steps_.begin_stop();
@@ -328,6 +334,9 @@ void Coordinator::review() {
   auto change = repair_members(context_, detector_);
   if (!change) change = unseat(context_, detector_, seats_, seats_.stalling(context_.now));
   if (change && log_.replace_member(change->out, change->in)) return;
+  if (entry::Place place = place_restored(context_.placement, std::exchange(restored_, {}));
+      !place.moves.empty())
+    return decide(place);
   if (membership_.move_seat()) return;
   if (entry::Place homes = rehome_from_draining(context_, detector_); !homes.moves.empty())
     return decide(homes);

@@ -22,6 +22,7 @@ class Coordinator {
   void receive(const msg::ClockProbe& answer);
   void receive(const msg::Resume& resume);
   void receive(const msg::Stop& stop);
+  void receive(const msg::Restoring& restoring);
   void receive(Peer from, const msg::KeepSteps& request);
   Membership& membership() { return membership_; }
   void add_nodes();
@@ -94,6 +95,7 @@ class Coordinator {
   Nanos usage_at_ = 0;
   NodeId usage_next_ = kNoNode;
   Nanos loss_since_ = kNever;
+  std::map<ModuleId, NodeId> restored_;  // since the last review
   std::size_t notes_under_way_ = 0;
 };
 

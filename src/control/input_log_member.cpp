@@ -113,6 +113,10 @@ void InputLogMember::receive(const msg::Resume& resume) {
   if (seat_) seat_->coordinator.receive(resume);
 }
 
+void InputLogMember::receive(const msg::Restoring& restoring) {
+  if (seat_) seat_->coordinator.receive(restoring);
+}
+
 void InputLogMember::receive(const msg::Stop& stop) {
   if (seat_) seat_->coordinator.receive(stop);
 }

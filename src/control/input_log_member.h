@@ -23,6 +23,7 @@ class InputLogMember final : private LogUser {
   void receive(NodeId from, msg::ClockProbe probe);
   void receive(const msg::Resume& resume);
   void receive(const msg::Stop& stop);
+  void receive(const msg::Restoring& restoring);
   void receive(Peer from, const msg::KeepSteps& request);
   void receive(Peer from, const msg::HandOver& plea);
   void poll();

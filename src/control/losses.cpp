@@ -19,7 +19,7 @@ std::string find_loss(const RunContext& context, const FailureDetector& detector
       return status != nullptr && !status->unread && !detector.has_saved_state(module, holder.node);
     });
     if (!lost) continue;
-    return fmt::format("{} the state of module {} in ticks {} to {}", kNoGoodCopy,
+    return fmt::format("{} {} {} in ticks {} to {}", kNoGoodCopy, kStateOfModule,
                        context.run->model.part_name(module), reached, saved - 1);
   }
   return {};
@@ -35,6 +35,16 @@ std::string find_conflict(const RunContext& context, const FailureDetector& dete
     }
   }
   return {};
+}
+
+entry::Place place_restored(const Placement& placement, const std::map<ModuleId, NodeId>& restored) {
+  entry::Place place;
+  for (const auto& [module, node] : restored) {
+    if (placement.find(module, node) != nullptr) continue;
+    place.moves.push_back({module, placement.holders[module]});
+    place.moves.back().holders.push_back({node});
+  }
+  return place;
 }
 
 }  // namespace myelin

@@ -66,7 +66,7 @@ class Planner {
     plan.over = replay(*best_, best_->commit).progress().over() && ledger.progress().over() &&
                 plan.known_saved <= ledger.progress().saved;
     if (!plan.needed.empty()) return plan;
-    check_horizon(ledger, plan);
+    check_horizon(ledger, intent, plan);
     if (intent == Intent::kLook) return plan;
     if (intent == Intent::kSpread && !may_spread(plan)) return plan;
     if (intent == Intent::kStop) {
@@ -327,10 +327,10 @@ class Planner {
   }
 
   // Logs can be lost unseen, so every node must show that it has nothing from entries that this one lacks.
-  void check_horizon(const Ledger& ledger, Refounding& plan) {
+  void check_horizon(const Ledger& ledger, Intent intent, Refounding& plan) {
     const Progress& progress = ledger.progress();
-    // Where the run cannot go on, later ticks do no harm, and their files may be all that has earlier ones.
-    may_cut_ = !stateless_module(ledger, &Seat::silent);
+    // The files with a damaged module's later ticks may be all that has earlier ones.
+    may_cut_ = intent == Intent::kResumeWithWhatIsLeft || !has_damaged_module(ledger);
     if (!may_cut_ || progress.sealed.empty()) return;
     const Horizon horizon(run_.model, Feeds(run_.model, Wiring(run_.model)), progress.sealed);
     for (NodeId node = 0; node < seats_.size(); ++node) {
@@ -365,10 +365,6 @@ class Planner {
       return "the input log needs two of its three members to have it on disk, and their data is lost; "
              "`myelin stop` ends the run with what is left";
     }
-    if (const auto module = stateless_module(ledger, [](const Seat& seat) { return !seat.retired; })) {
-      return fmt::format("no node that answers has the state of module {}, whose holders have been retired",
-                         run_.model.part_name(*module));
-    }
     // Past a run's end, the spikes of a lost extension are given up without a `stop`.
     const bool finished = ledger.progress().phase == Phase::kFinished;
     if (!plan.lack.empty() && intent == Intent::kResume && (took_in_lost_samples_ || !finished))
@@ -379,17 +375,20 @@ class Planner {
     return answering(change.members) < 2 ? "the input log needs two machines that answer" : "";
   }
 
-  // One whose saved state no node shows, and no holder `may_have`.
-  std::optional<ModuleId> stateless_module(const Ledger& ledger,
-                                           const std::function<bool(const Seat&)>& may_have) const {
+  // No node shows some module's saved state, but its holders have files of it, and none is silent.
+  bool has_damaged_module(const Ledger& ledger) const {
     const Tick saved = ledger.progress().saved;
     for (ModuleId module = 0; module < run_.model.part_count() && saved > run_.options.first_tick; ++module) {
       const auto& holders = ledger.placement().holders[module];
+      const auto has_files = [&](NodeId node) {
+        return answers(node) && seats_[node].holdings->furthest.contains(module);
+      };
       if (std::ranges::none_of(seats_, [&](const Seat& seat) { return seat.has_state(module, saved); }) &&
-          std::ranges::none_of(holders, [&](const Holder& holder) { return may_have(seats_[holder.node]); }))
-        return module;
+          std::ranges::none_of(holders, [&](const Holder& holder) { return seats_[holder.node].silent(); }) &&
+          std::ranges::any_of(holders, has_files, &Holder::node))
+        return true;
     }
-    return std::nullopt;
+    return false;
   }
 
   msg::Dismiss end_as_it_is() const {

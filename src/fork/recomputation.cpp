@@ -5,7 +5,6 @@
 #include <ranges>
 #include <set>
 
-#include "client/block_reader.h"
 #include "fork/snapshot_search.h"
 #include "protocol/dense_ticks.h"
 
@@ -21,19 +20,6 @@ bool is_recorded(const Model& model, const Link& link) {
   });
 }
 
-std::vector<ModuleId> with_unrecorded_senders(const Blueprint& run, std::span<const ModuleId> parts) {
-  std::set<ModuleId> found(parts.begin(), parts.end());
-  for (std::vector<ModuleId> next(found.begin(), found.end()); !next.empty();) {
-    const ModuleId part = next.back();
-    next.pop_back();
-    for (const LinkId id : run.wiring.modules[part].incoming) {
-      const Link& link = run.wiring.links[id];
-      if (!is_recorded(run.model, link) && found.insert(link.source).second) next.push_back(link.source);
-    }
-  }
-  return {found.begin(), found.end()};
-}
-
 std::uint64_t neurons_in(const Model& model, std::span<const ModuleId> parts) {
   std::uint64_t neurons = 0;
   for (const ModuleId part : parts) neurons += model.part(part).neurons.size();
@@ -42,10 +28,24 @@ std::uint64_t neurons_in(const Model& model, std::span<const ModuleId> parts) {
 
 }  // namespace
 
+std::vector<ModuleId> with_unrecorded_senders(const Model& model, const Wiring& wiring,
+                                              std::span<const ModuleId> parts) {
+  std::set<ModuleId> found(parts.begin(), parts.end());
+  for (std::vector<ModuleId> next(found.begin(), found.end()); !next.empty();) {
+    const ModuleId part = next.back();
+    next.pop_back();
+    for (const LinkId id : wiring.modules[part].incoming) {
+      const Link& link = wiring.links[id];
+      if (!is_recorded(model, link) && found.insert(link.source).second) next.push_back(link.source);
+    }
+  }
+  return {found.begin(), found.end()};
+}
+
 Recomputation::Recomputation(RunFolder run, std::span<const ModuleId> parts, Parallel& parallel)
     : run_(std::move(run)),
       blueprint_(std::make_shared<Blueprint>(*run_.setup())),
-      computed_(with_unrecorded_senders(*blueprint_, parts)),
+      computed_(with_unrecorded_senders(blueprint_->model, blueprint_->wiring, parts)),
       parallel_(neurons_in(blueprint_->model, computed_) > kNeuronsForAThread ? parallel : serial_) {
   for (const ModuleId part : computed_) {
     const std::size_t threads =
@@ -111,30 +111,64 @@ void Recomputation::advance(const StreamReader& record, Tick tick, const std::fu
   const auto parts = std::views::keys(spikes_);
   BlockReader blocks(record, {parts.begin(), parts.end()}, read_, tick);
   samples_->read_from(record);
-  Raster recorded;
-  std::vector<std::uint32_t> scratch;
   for (BlockRow row; read_ < tick; read_ = row.to) {
     if (interrupted()) throw RunError("interrupted");
     if (!blocks.next(row)) throw RunError("the nodes that answer have less of the run than it saved");
-    for (std::size_t index = 0; auto& [part, spikes] : spikes_) {
-      const Bytes& encoded = row.blocks[index++].spikes;
-      spikes.drop_before(tick_ - kLongestReach);
-      if (steppers_.contains(part)) continue;
-      decode_spikes(encoded, row.first(), row.first() + kBlockTicks,
-                    spike_width(blueprint_->model.module_of(part)), recorded);
-      for (Tick sent = row.from; sent < row.to; ++sent) spikes.push(packed(recorded.at(sent), scratch));
-    }
+    hear(row, blocks.modules(), row.to);
     if (row.to <= tick_) continue;
-    samples_->cover(tick_, row.to);
-    for (; tick_ < row.to; ++tick_) {
-      parallel_.for_each(computed_.size(), [&](std::size_t index) { step(computed_[index]); });
-      for (const ModuleId part : computed_) spikes_.at(part).extend(steppers_.at(part)->projected);
-    }
+    step_to(row.to);
     if (tick_ % kBlockTicks != 0) continue;
     parallel_.for_each(row.blocks.size(), [&](std::size_t index) {
       const ModuleId part = blocks.modules()[index];
       if (steppers_.contains(part)) close_block(part, row.blocks[index].digest);
     });
+  }
+}
+
+void Recomputation::retrace(const StreamReader& record, Tick saved, const std::function<bool()>& interrupted,
+                            const std::function<void(Tick)>& take) {
+  begin(blueprint_->options.first_tick, {});
+  std::vector<ModuleId> senders;
+  std::ranges::set_difference(std::views::keys(spikes_), computed_, std::back_inserter(senders));
+  BlockReader blocks(record, senders, tick_, saved);
+  samples_->read_from(record);
+  const Tick end = computed_end(blueprint_->options, saved);
+  for (BlockRow row; tick_ < end;) {
+    do {
+      if (interrupted()) throw RunError("interrupted");
+    } while (!blocks.wait(kSecond / 10));
+    if (!senders.empty() && !blocks.next(row))
+      throw RunError("the nodes that answer have less of the run than it saved");
+    const Tick to = std::min(tick_ + kBlockTicks, end);
+    hear(row, senders, to);
+    step_to(to);
+    parallel_.for_each(computed_.size(), [&](std::size_t index) {
+      Stepper& own = stepper(computed_[index]);
+      to % kBlockTicks == 0 ? own.close_block() : own.cut_stub();
+    });
+    take(to);
+  }
+}
+
+void Recomputation::hear(const BlockRow& row, std::span<const ModuleId> parts, Tick to) {
+  for (auto& [part, spikes] : spikes_) spikes.drop_before(tick_ - kLongestReach);
+  Raster recorded;
+  std::vector<std::uint32_t> scratch;
+  for (std::size_t index = 0; const ModuleId part : parts) {
+    const Bytes& encoded = row.blocks[index++].spikes;
+    if (steppers_.contains(part)) continue;
+    decode_spikes(encoded, row.first(), row.first() + kBlockTicks,
+                  spike_width(blueprint_->model.module_of(part)), recorded);
+    Track& spikes = spikes_.at(part);
+    for (Tick sent = row.from; sent < to; ++sent) spikes.push(packed(recorded.at(sent), scratch));
+  }
+}
+
+void Recomputation::step_to(Tick tick) {
+  samples_->cover(tick_, tick);
+  for (; tick_ < tick; ++tick_) {
+    parallel_.for_each(computed_.size(), [&](std::size_t index) { step(computed_[index]); });
+    for (const ModuleId part : computed_) spikes_.at(part).extend(steppers_.at(part)->projected);
   }
 }
 

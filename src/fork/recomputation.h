@@ -5,11 +5,16 @@
 #include <functional>
 #include <map>
 
+#include "client/block_reader.h"
 #include "fork/logged_samples.h"
 #include "realtime/stepper.h"
 #include "store/snapshots.h"
 
 namespace myelin {
+
+// What has to be computed for those parts, in order.
+std::vector<ModuleId> with_unrecorded_senders(const Model& model, const Wiring& wiring,
+                                              std::span<const ModuleId> parts);
 
 class Recomputation {
  public:
@@ -22,10 +27,18 @@ class Recomputation {
   // `interrupted`; after either call has thrown, the object is of no more use.
   void advance(const StreamReader& record, Tick tick, const std::function<bool()>& interrupted);
 
+  // For parts that have no record: from the first tick to a saved mark, in the blocks that their holders had.
+  // `take` is called at the end of each, and has to check it.
+  void retrace(const StreamReader& record, Tick saved, const std::function<bool()>& interrupted,
+               const std::function<void(Tick reached)>& take);
+
+  Stepper& stepper(ModuleId part) { return *steppers_.at(part); }
   const Engine& engine(ModuleId part) const { return steppers_.at(part)->engine(); }
 
  private:
   void begin(Tick tick, const std::vector<Snapshot>& snapshots);
+  void hear(const BlockRow& row, std::span<const ModuleId> parts, Tick to);
+  void step_to(Tick tick);
   void step(ModuleId part);
   void close_block(ModuleId part, Digest saved);
 

@@ -6,6 +6,7 @@
 
 #include "client/certain_progress.h"
 #include "client/record_check.h"
+#include "control/losses.h"
 #include "launch/interrupts.h"
 #include "launch/life_cycle.h"
 #include "launch/this_machine.h"
@@ -33,7 +34,8 @@ bool await_mending(const RunFolder& folder) {
 bool mend_after(const RunError& failure, const RunFolder& folder) {
   if (interrupted() || std::string_view(failure.what()).find(kNoGoodCopy) == std::string_view::npos)
     return false;
-  return folder.manifest().local ? repair_local_run(folder, true) : await_mending(folder);
+  const bool mended = folder.manifest().local ? repair_local_run(folder, true) : await_mending(folder);
+  return mended || std::string_view(failure.what()).find(kStateOfModule) != std::string_view::npos;
 }
 
 void repair_after_nodes(const RunFolder& folder) {

@@ -6,7 +6,7 @@
 namespace myelin {
 
 // For a run that has failed for want of a good copy: has its damaged copies put together. False if that was
-// not the failure, or nothing came of it. The caller has claimed the folder.
+// not the failure, or nothing came of it and no recomputing would help. The caller has claimed the folder.
 bool mend_after(const RunError& failure, const RunFolder& folder);
 
 // For a local run whose nodes have ended, and whose folder the caller has claimed. A bad disk is reported and

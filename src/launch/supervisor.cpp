@@ -93,6 +93,7 @@ Supervisor::Supervisor(RunFolder folder, Mode mode, Tick end)
 
 bool Supervisor::run(std::function<void()> on_root) {
   on_root_ = std::move(on_root);
+  if (attempt_.mended) restorer_.include_damage();
   if (!folder_.manifest().local) claim_nodes();
   connection_.with_client([&](Client& client) {
     client.cluster().survey(true);
@@ -169,7 +170,13 @@ void Supervisor::follow() {
     steer();
     if (startup_pending_ && under_way_ && last_.progress.phase != Phase::kPreparing) record_startup();
     remember_nodes();
-    if (under_way_ && last_.progress.over()) return;
+    restore();
+    saw_it_going_ |= under_way_ && !last_.progress.over();
+    // A run that had finished before is resumed for the sake of its record.
+    const bool restores = mode_ == Mode::kResume && restorer_.attends() && !saw_it_going_ &&
+                          last_.progress.phase == Phase::kFinished && !last_.called_off &&
+                          (last_.led || restorer_.busy());
+    if (under_way_ && last_.progress.over() && !restores) return;
     if (under_way_ && last_.led && monotonic_now() >= next_mark_) remember_mark();
     print_notes();
     report();
@@ -274,14 +281,15 @@ void Supervisor::check_going() {
   }
   // Only a founding looks for a module's state beyond its holders.
   const bool stuck = mode_ == Mode::kResume && last_.led && last_.progress.phase == Phase::kPreparing &&
-                     lacks_state_ && last_.nodes_reachable != attempt_.nodes_searched;
+                     lacks_state_ && !restorer_.busy() && last_.nodes_reachable != attempt_.nodes_searched;
   left_waiting_ = outage_.should_found(stuck, monotonic_now());
   if (left_waiting_) {
     throw NeedsFounding("no holder that answers has a module's state, so the other nodes are asked for it",
                         {attempt_.gone, true, last_.nodes_reachable});
   }
   const std::string reason = outage_.reason_to_give_up(
-      {last_.led && last_.absent.empty(), last_.members_without_log, stranded_}, monotonic_now());
+      {last_.led && last_.absent.empty(), last_.members_without_log, restorer_.busy() ? "" : stranded_},
+      monotonic_now());
   // A cluster's run goes on waiting for its nodes, as when the command is killed.
   left_waiting_ = !reason.empty() && !folder_.manifest().local;
   if (!reason.empty()) throw RunError(reason);
@@ -422,6 +430,13 @@ void Supervisor::withdraw() {
   line_.note("the nodes may begin the run yet, so its folder stays for `myelin stop`");
 }
 
+void Supervisor::restore() {
+  if (!under_way_) return;
+  std::vector<std::string> news;
+  connection_.with_client([&](Client& client) { news = restorer_.poll(client, monotonic_now()); });
+  for (const std::string& line : news) line_.note(line);
+}
+
 void Supervisor::report() {
   const Nanos now = monotonic_now();
   Tick tick = 0;
@@ -448,7 +463,8 @@ void Supervisor::report() {
     if (told_given_up_.insert(line).second) line_.note(line);
   }
   if (!line_.due(now)) return;
-  line_.update(last_.progress, tick, trouble_, now);
+  const std::string restoring = restorer_.progress();
+  line_.update(last_.progress, tick, restoring.empty() ? trouble_ : restoring, now);
 }
 
 void Supervisor::print_notes() {

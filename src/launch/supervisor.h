@@ -8,6 +8,7 @@
 #include "launch/local_processes.h"
 #include "launch/outage_watch.h"
 #include "launch/progress_line.h"
+#include "launch/restorer.h"
 
 namespace myelin {
 
@@ -23,6 +24,7 @@ class Supervisor {
     std::vector<std::string> gone;   // the nodes that the operator has given up
     bool was_under_way = false;      // so an end that it finds is somebody's `stop`
     std::size_t nodes_searched = 0;  // for a module's state
+    bool mended = false;             // the repair has had its chance with damaged copies
   };
 
   // The caller has claimed the folder.
@@ -73,6 +75,7 @@ class Supervisor {
   void await_steps();
   void stop();
   void withdraw();
+  void restore();
   void report();
   void print_notes();
   void record_startup();
@@ -88,6 +91,8 @@ class Supervisor {
   Nanos began_;
   Nanos hopeful_;  // when there was last a reason to expect a leader
   OutageWatch outage_;
+  Restorer restorer_{folder_};
+  bool saw_it_going_ = false;
   bool left_waiting_ = false;
   Look last_;
   const CallOffWatch* stops_ = nullptr;

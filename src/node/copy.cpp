@@ -158,7 +158,7 @@ void Copy::poll(Tick paced_limit, bool memory_is_short) {
   memory_is_short_ = memory_is_short;
   released_at_ = held() ? std::nullopt : std::optional(released_at_.value_or(context_.progress.saved));
   start_or_stop_runner();
-  if (held()) lists_.poll();
+  if (held()) lists_.poll(tail_state() == CopyFacts::Tail::kReachesSaved);
   confirmation_.poll();
   keep_record();
   pages_.poll(tail(), held(), computation_ ? std::optional(computation_->bound_for()) : std::nullopt);

@@ -97,10 +97,19 @@ void CurrentRun::receive(Peer from, Envelope& envelope) {
     return;
   }
   if (!current) return hear_of_other_run(from, envelope);
+  if (const auto* restoring = std::get_if<msg::Restoring>(&message);
+      restoring != nullptr && has_been_given(*restoring))
+    return reload(run);
   // Only the leader can put the end in the log, so the word has to get there.
   if (steers(message) && !is_client(from) && missed_end())
     refounding_.pass_on_end(from, run, tenure_.ended());
   if (const auto sender = run_host_->in_run(from)) participant_->receive(*sender, message);
+}
+
+bool CurrentRun::has_been_given(const msg::Restoring& restoring) {
+  const auto is_here = [&](const auto& stored) { return stored.second == run_host_->in_run(identity_.id); };
+  return !joining_ && std::ranges::any_of(restoring.stored, is_here) &&
+         std::exchange(restored_, restoring.serial) != restoring.serial;
 }
 
 void CurrentRun::hear_of_newcomers(Peer from, Message& message) {

@@ -71,6 +71,7 @@ class CurrentRun {
   void store_lists(const Asker& asker, std::vector<msg::ListPiece> lists);
   void supersede(const OpenRequest& request);
   void reload(RunId run);
+  bool has_been_given(const msg::Restoring& restoring);
   void rejoin();
   void join(std::optional<Asker> asker, std::function<Joined(Files&)> work);
   void end_joining();
@@ -95,7 +96,8 @@ class CurrentRun {
                                [this] { stored_.forget(); }};
   std::optional<Claim> claim_;
   bool joining_ = false;
-  bool outdated_ = false;  // the disk may have more of the run than the participant has
+  std::uint32_t restored_ = 0;  // the last msg::Restoring::serial that it has read its disk for
+  bool outdated_ = false;       // the disk may have more of the run than the participant has
   std::optional<OpenRequest> deferred_;
   Nanos request_setup_at_ = INT64_MIN;
   Nanos request_roster_at_ = INT64_MIN;

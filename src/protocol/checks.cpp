@@ -107,6 +107,11 @@ void check(const Blueprint& /*run*/, const msg::Resume& resume) {
   MYELIN_WELL_FORMED(resume.end <= kMaxTick);
 }
 
+void check(const Blueprint& run, const msg::Restoring& restoring) {
+  for (const auto& [module, node] : restoring.stored)
+    MYELIN_WELL_FORMED(module < run.model.part_count() && node < run.nodes.size());
+}
+
 void check(const Blueprint& run, const msg::Fetch& fetch) {
   MYELIN_WELL_FORMED((fetch.from == -1 || is_block_start(run, fetch.from)) && is_tick(fetch.reach));
 }

@@ -437,6 +437,15 @@ struct Stop {
   MYELIN_FIELDS(clock)
 };
 
+// From a command that is recomputing lost modules, to the members: the run is not to fail for them meanwhile.
+struct Restoring {
+  // Those that it has put on these nodes' disks. Each such node reads its disk again, once for each serial
+  // number, and becomes a holder.
+  std::map<ModuleId, NodeId> stored;
+  std::uint32_t serial = 0;
+  MYELIN_FIELDS(stored, serial)
+};
+
 // From a robot in lock-step to the members: a stop must first save the ticks before `to`. The leader sends it
 // back, unless it has been told to stop.
 struct KeepSteps {
@@ -554,8 +563,8 @@ using Message =
                  msg::Holdings, msg::Refound, msg::Dismiss, msg::Ended, msg::Inspect, msg::Inspection,
                  msg::Archive, msg::Ping, msg::LinkProbe, msg::HandOver, msg::ParcelRequest, msg::ParcelPiece,
                  msg::KeepSteps, msg::CallOff, msg::Claim, msg::Claimed, msg::NodeRequest, msg::Occupancy,
-                 msg::Recruit, msg::Volunteer, msg::Standing, msg::Departure, msg::RosterRequest,
-                 msg::Roster>;
+                 msg::Recruit, msg::Volunteer, msg::Standing, msg::Departure, msg::RosterRequest, msg::Roster,
+                 msg::Restoring>;
 
 struct Envelope {
   RunId run = 0;

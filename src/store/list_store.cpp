@@ -67,8 +67,8 @@ void ListStore::hear(const FileFetcher::Attempt& attempt) {
   }
   intact_ = std::min(intact_, next_);
   // Before anything is saved, the command may still be handing the lists out.
-  if (attempt.all_lack_it && context_.running() &&
-      context_.progress.saved > context_.run->options.first_tick) {
+  if (attempt.asked_all && std::exchange(had_state_, has_state_) && has_state_ && attempt.all_lack_it &&
+      context_.running() && context_.progress.saved > context_.run->options.first_tick) {
     context_.fail(fmt::format(
         "no node has a good copy of the synapse lists of module {}; `myelin resume` restores them",
         context_.run->model.part_name(module_)));

@@ -25,7 +25,11 @@ class ListStore {
 
   void fetch_from(NodeId source) { fetcher_.fetch_from(source); }
   void receive(NodeId from, msg::FileCopy& answer) { fetcher_.receive(from, answer); }
-  void poll() { fetcher_.poll(); }
+  // A copy without the module's state fails no run for them: whoever recomputes that brings them along.
+  void poll(bool has_state = true) {
+    has_state_ = has_state;
+    fetcher_.poll();
+  }
 
  private:
   void go_to(std::uint32_t piece);
@@ -36,6 +40,8 @@ class ListStore {
   const std::uint32_t pieces_;
   std::uint32_t intact_ = 0;  // the pieces before this are on disk
   std::uint32_t next_ = 0;
+  bool has_state_ = true;
+  bool had_state_ = true;               // after the last round of asking
   std::shared_ptr<SynapseLists> read_;  // the pieces before next_, if they are wanted
   FileFetcher fetcher_;
   Lifeline lifeline_;

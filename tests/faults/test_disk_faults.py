@@ -181,17 +181,20 @@ def test_a_chunk_that_is_damaged_in_every_copy_is_refused_by_its_ticks(launch, t
     assert myelin("digest", "run", "--from", CHUNK_TICKS, "--to", 2 * CHUNK_TICKS).stdout == later
 
 
-def test_state_that_is_damaged_in_every_copy_stops_the_run_by_its_ticks(launch, tmp_path):
+def test_state_that_is_damaged_in_every_copy_is_recomputed(launch, tmp_path):
     _, myelin = crashed_local_run(launch)
     saved = myelin.status("run")["saved_ticks"]
     archived = myelin("digest", "run", "--to", 2 * CHUNK_TICKS).stdout
+    whole = myelin("digest", "run", "--to", saved).stdout
     for path in files_in(tmp_path / "run", "nodes/*/*/module-log/*"):
         path.write_bytes(path.read_bytes()[:100] + bytes(path.stat().st_size))
     assert "missing or damaged" in myelin("verify", "run", status=1).stdout
-    message = myelin("resume", "run", status=1).stderr
-    last = re.search(r"no good copy is left of the state of module \w+ in ticks \d+ to (\d+)", message)
-    assert last and int(last[1]) >= saved - 1, message
     assert myelin("digest", "run", "--to", 2 * CHUNK_TICKS).stdout == archived
+    message = myelin("resume", "run", "--ticks", saved + 2000).stderr
+    last = re.search(r"recomputes ticks 0 to (\d+)", message)
+    assert last and int(last[1]) >= saved - 1, message
+    assert myelin("digest", "run", "--to", saved).stdout == whole
+    myelin("verify", "run", "--rebuild")
 
 
 def limit_files(rig, index, size):

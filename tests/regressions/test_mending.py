@@ -140,11 +140,12 @@ def test_a_fork_recomputes_a_page_whose_copies_cannot_mend_each_other(cli):
     for copy in copies:
         flip_at_share(copy, 0.5)
 
-    resume = attempt(cli, "resume", "run", "--ticks", 11_000)
     fork = attempt(cli, "fork", "run", "--at", 10_000, "--ticks", 11_000, "--out", "after", *QUICK)
+    resume = attempt(cli, "resume", "run", "--ticks", 11_000)
 
     with promise():
-        assert resume.returncode == 1 and "tick" in resume.stderr, resume.stderr
+        assert resume.returncode == 0, resume.stderr
+        assert cli.export("run", "synapses") == cli.export("before", "synapses")
         assert fork.returncode == 0, fork.stderr
         assert cli.export("after", "synapses") == cli.export("before", "synapses")
 

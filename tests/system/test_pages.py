@@ -99,16 +99,16 @@ def test_pages_that_are_damaged_in_different_places_mend_each_other(myelin, run)
         assert [path.read_bytes() for path in pages(holder) + pages(holder, "kept-pages")] == good
 
 
-def test_a_page_that_is_lost_everywhere_stops_a_resume_but_not_a_fork(myelin, run):
+def test_a_page_that_is_lost_everywhere_is_recomputed_by_a_fork_and_by_a_resume(myelin, run):
     whole = potentials(myelin, myelin.run("model.toml", "whole", END + 500))
     digest = myelin.digest(run)
     for holder in holders(myelin, run):
         damage(pages(holder)[4])
-    said = myelin("resume", run, "--ticks", END + 500, status=1).stderr
-    assert "no good copy is left of the state of module pupil" in said
     assert myelin.digest(run) == digest
     myelin("fork", run, "--at", END, "--out", "fork", "--ticks", END + 500, "--pace", "off")
     assert potentials(myelin, "fork") == whole
+    assert "recomputed module pupil" in myelin("resume", run, "--ticks", END + 500).stderr
+    assert potentials(myelin, run) == whole
 
 
 def test_a_snapshot_whose_only_whole_copy_is_lost_is_named_and_recomputed(myelin, run):
