@@ -3,10 +3,23 @@
 #include "store/log_segments.h"
 
 namespace myelin {
+namespace {
+
+// A malformed one stays as it is, for whoever uses it to refuse.
+Bytes only_spikes(const Bytes& record) {
+  try {
+    RecordBlock whole = decode_record_block(record);
+    return encode_record_block({whole.digest, std::move(whole.spikes)});
+  } catch (const DecodeError&) {
+    return record;
+  }
+}
+
+}  // namespace
 
 BlockPtr spill(const Block& block, SpilledBlock place) {
   auto rest = std::make_shared<Block>(block);
-  place.spikes = block.spilled ? block.spilled->spikes : decode_record_block(block.record).spikes;
+  place.spikes = block.spilled ? block.spilled->spikes : only_spikes(block.record);
   rest->spilled = std::make_shared<SpilledBlock>(std::move(place));
   rest->record = Bytes();
   rest->intake.clear();
@@ -34,7 +47,7 @@ void unspill(Files& files, std::vector<BlockPtr>& blocks) {
 BlockPtr with_spikes(const BlockPtr& block) {
   if (!is_spilled(block)) return block;
   auto recalled = std::make_shared<Block>(*block);
-  recalled->record = encode_record_block({block->digest, block->spilled->spikes});
+  recalled->record = block->spilled->spikes;
   return recalled;
 }
 

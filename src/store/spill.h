@@ -22,7 +22,7 @@ struct SpilledBlock {
   std::shared_ptr<const SpillFile> file;
   std::size_t offset = 0;  // of its record, with the framing
   std::size_t size = 0;
-  Bytes spikes;  // as in its RecordBlock
+  Bytes spikes;  // its RecordBlock, without probes and actuators
 };
 
 // Smaller ones are not worth a read.
