@@ -28,6 +28,11 @@ class Operator final : public User {
   }
   // Of the input log, as last heard.
   const std::vector<NodeId>& members() const { return members_; }
+  // For empty disks, even if it has seen an uncommitted first entry on the old ones.
+  void launch_anew() {
+    founding_ = true;
+    start();
+  }
 
  private:
   Nanos act(Client& client, Nanos now) override;

@@ -145,7 +145,7 @@ void Trial::repeat_failed_launch() {
   }
   world().run_for(kSecond);
   cluster_.start_all();
-  operator_.start();
+  operator_.launch_anew();
 }
 
 void Trial::weather_storms() {
