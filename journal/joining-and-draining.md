@@ -39,7 +39,7 @@ A node counts as retired once it has been drained and a later file lacks it.
 
 The simulation replaced every machine of 80 undisturbed runs. No sample was refused, and 78 had no late tick. Both others had one computing copy. In one, 15 ticks counted as late
 which the old copy had computed on time, since it was dropped before their block was saved. A drain now keeps it three blocks longer. In the other, seed 50000105 when it is made to replace all, up to 6 ticks were late as a seat moved.
-The guess is that its module waited for samples from the member that had left. That is not mended.
+The guess is that its module waited for samples from the member that had left. It was really [the pause of the log](leaders-that-stall.md) while its members change.
 
 On real processes, with a load average of 60, an addition took 0.3 to 0.7 s and a drain 2.2 to 2.4 s. Four replacements in 12 s came with 10 late ticks and 37 refused samples,
 against none and 7 in the 10 s before. A quiet machine has yet to tell how much of that is the drain's.

@@ -78,7 +78,7 @@ std::vector<double> sample_delays(const std::vector<NodeSpec>& nodes) {
 }
 
 // Nodes are surveyed while they are idle, and round trips are longer under load. With a greater share, seats
-// go to the poorest machines, which are idle for that reason. See journal/the-sensors-path.md.
+// go to the poorest machines, which are idle for that reason. See journal/leaders-that-stall.md.
 double computing_member_ms(const std::vector<NodeSpec>& nodes) {
   constexpr double kLongerUnderLoad = 0.4;
   return kLongerUnderLoad * usual_conditions(nodes).value_or(Conditions{}).round_trip_ms;
