@@ -5,6 +5,7 @@ regions  six full regions in loops of 2 ms, unpaced
 fixed    `lab` of 2,000 neurons a module, in real time
 lab      the same unpaced, with long links
 tight    and so for `tight`
+full     `lab` of 20,000 in real time, with the rover, which nearly fills 16 threads of a Zen 3
 """
 
 import argparse
@@ -24,12 +25,14 @@ OPTIONS = {
     "fixed": "--nodes 5 --threads 2 --link-delay 0.3+0.2 --ticks 4000",
     "lab": FAR,
     "tight": FAR,
+    "full": "--nodes 10 --threads 2 --compute-nodes 8 --link-delay 0.8+0.6 --rover --ticks 5000",
 }
 
 
 def model_of(case: str, seed: int) -> str:
     if case != "regions":
-        return workload("tight" if case == "tight" else "lab", 2000, seed=seed)
+        neurons = 20_000 if case == "full" else 2000
+        return workload("tight" if case == "tight" else "lab", neurons, seed=seed)
     command = [sys.executable, str(HERE / "few_regions.py"), "6", f"--seed={seed}"]
     return subprocess.check_output(command, text=True)
 
