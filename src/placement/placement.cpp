@@ -65,16 +65,30 @@ double least_memory(const NodeSpec& one, const NodeSpec& other) {
   return one.memory > 0 && other.memory > 0 ? std::min(one.memory, other.memory) : one.memory + other.memory;
 }
 
+// Waiting for another module's inputs joins a node's loops into one, which is slower. It pays only on a real
+// network, if it saves enough messages to keep that calm. See journal/timetables.md.
+bool is_crowded(const Arrangement& arrangement) {
+  const std::vector<NodeId> holders = nodes_in(arrangement.homes());
+  double excess = 0;
+  for (const NodeId node : holders) {
+    if (!arrangement.residents(node).empty()) excess += arrangement.traffic_saved(node) - kWorthWaiting;
+  }
+  return usual_conditions(arrangement.problem().nodes) && excess > 0;
+}
+
 // With the timetable that suits those homes. More departures shorten the wait for one, but queue behind each
 // other and take cores. So they must gain a larger share of the pace than they add to those.
 Problem with_best_timetable(Problem problem, const std::vector<Pair>& homes) {
   const std::vector<NodeId> holders = nodes_in(homes);
+  const bool crowded = is_crowded(Arrangement(problem, homes, holders));
   // With no network, and other modules to fill a thread's waits, only the cores count. See
   // journal/uneven-brains.md.
   std::size_t threads = 0;
   for (const NodeId node : holders) threads += problem.nodes[node].threads;
   problem.options.departures = 1;
   if (problem.options.one_way_ms == 0 && homes.size() * problem.copies > threads) return problem;
+  // A crowded network was quickest with one, also where the pace below says otherwise.
+  if (crowded) return problem;
   const auto price = [&](std::uint32_t departures) {
     problem.options.departures = departures;
     const Arrangement arrangement(problem, homes, holders);
@@ -86,17 +100,6 @@ Problem with_best_timetable(Problem problem, const std::vector<Pair>& homes) {
   const std::array prices = {price(1), price(2), price(3)};
   problem.options.departures = 1 + (std::ranges::min_element(prices) - prices.begin());
   return problem;
-}
-
-// Waiting for another module's inputs joins a node's loops into one, which is slower. It pays only on a real
-// network, if it saves enough messages to keep that calm. See journal/timetables.md.
-bool is_crowded(const Arrangement& arrangement) {
-  const std::vector<NodeId> holders = nodes_in(arrangement.homes());
-  double excess = 0;
-  for (const NodeId node : holders) {
-    if (!arrangement.residents(node).empty()) excess += arrangement.traffic_saved(node) - kWorthWaiting;
-  }
-  return usual_conditions(arrangement.problem().nodes) && excess > 0;
 }
 
 class Planner {

@@ -357,6 +357,7 @@ TEST(Placement, NodesWithManyTightLinksGetFewerAndSharedDepartures) {
   const Plan many = plan_for(20, 20, 0.5);
   EXPECT_EQ(many.departures, 1);
   EXPECT_TRUE(many.crowded);
+  EXPECT_EQ(plan_for(24, 16, 1.6).departures, 1);
   const Plan few = plan_for(6, 4, 1.5);
   EXPECT_EQ(few.departures, 3);
   EXPECT_FALSE(few.crowded);
