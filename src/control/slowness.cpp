@@ -87,6 +87,10 @@ void Slowness::see(const Evidence& evidence) {
     if (has_twins_ && copy.twin.status != nullptr && copy.twin.status->live &&
         std::max(copy.twin.lag(), evidence.run_lag) > kFarBehind)
       charges.saves_until = std::max(charges.saves_until, due + kLongPatience);
+    // A new holder's blocks share their wire with its pages, for as long as those keep coming.
+    const std::uint32_t lacking = copy.own.status->lists_lacking;
+    if (lacking < std::exchange(charges.files_lacking, lacking))
+      charges.saves_until = std::max(charges.saves_until, due + kLongPatience);
     const bool slow = has_twins_
                           ? slower_than_twin(copy, evidence)
                           : copy.own.status->live && slower_than_before(copy, evidence, elapsed, charges);

@@ -51,6 +51,7 @@ class Slowness {
   struct Charges {
     Tick saves_until = 0;  // the time by which it must next have kept up with saving
     Tick slow_for = 0;     // the time for which it was late and slow, less half of that for which it was not
+    std::uint32_t files_lacking = 0;
     // Without a twin, the copy is measured against its own past.
     Tick lag_before = 0;  // when `slow_for` was last 0
     double events = 0;

@@ -77,7 +77,8 @@ class Pairing {
     if (!lists_ ||
         !lists_->for_each_after(index, lists_->time_of(from), [&](Tick time) { times[count++] = time; }))
       return spikes_.for_each(index, from, to, visit);
-    while (count > 0 && times[--count] <= lists_->time_of(to)) visit(times[count] - lists_->time_of(0));
+    for (; count > 0 && times[count - 1] <= lists_->time_of(to); --count)
+      visit(times[count - 1] - lists_->time_of(0));
   }
   void remember(Tick tick, std::span<const std::uint32_t> fired);
   void trace_before(Tick tick);

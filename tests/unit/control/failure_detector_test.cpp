@@ -74,6 +74,7 @@ class SlowNodeTest : public ::testing::Test, protected testing::LoneNode {
     double computed = 0;
     HopStages stages;
     Nanos round_trip = 0;
+    std::uint32_t pages_lacking = 0;
 
     // By its own doing.
     void slow_down() {
@@ -114,6 +115,7 @@ class SlowNodeTest : public ::testing::Test, protected testing::LoneNode {
                                 .live = live,
                                 .durable = held,
                                 .held = held,
+                                .lists_lacking = pace.pages_lacking,
                                 .tick_cost = live ? cost : 0};
         detector.receive(node++, {.round_trip = pace.round_trip,
                                   .usage = {.stages = pace.stages},
@@ -140,6 +142,13 @@ TEST_F(SlowNodeTest, OneThatHoldsUpSavingIsReplacedWithinASecond) {
   EXPECT_THAT(play(kSecond), ElementsAre(0));
   EXPECT_GE(repair_placement(context, detector).moves.at(0).holders.at(0).node, 2);
   EXPECT_EQ(note(), "n0 failed: too slow: it saves module eye later than the other holder");
+}
+
+TEST_F(SlowNodeTest, OneThatFetchesPagesMayTrailWhileTheyKeepComing) {
+  paces[0].speed = 0.5;
+  for (paces[0].pages_lacking = 100; paces[0].pages_lacking > 50; --paces[0].pages_lacking)
+    EXPECT_THAT(play(100 * kMillisecond), IsEmpty());
+  EXPECT_THAT(play(3 * kSecond), ElementsAre(0));
 }
 
 TEST_F(SlowNodeTest, OneThatTrailsByItsRoundTripsIsBlamedOnlyIfTheOthersAreShorter) {
