@@ -143,6 +143,17 @@ void Trial::repeat_failed_launch() {
     world()[node].kill();
     world()[node].files() = Disk(world());
   }
+  // The second launch is another run, so readers that got the first one's opening entry do not go on into it.
+  if (InputLog& seen = cluster_.history().log(); seen.size() > 0) {
+    require(seen.size() == 1, "a launch that failed has logged {} entries", seen.size());
+    seen = InputLog(setup);
+    std::erase_if(users_, [](const std::unique_ptr<User>& user) {
+      const bool reads = dynamic_cast<Reader*>(user.get()) != nullptr;
+      if (reads) user->machine().kill();
+      return reads;
+    });
+    add_user<Reader>(all_streams());
+  }
   world().run_for(kSecond);
   cluster_.start_all();
   operator_.launch_anew();
