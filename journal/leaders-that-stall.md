@@ -78,3 +78,5 @@ which slows the seals that have the least time. Two senders' samples for one tic
 | full `lab` on ordinary machines: 0.1% late | **Missed**: 15% in one run of 5 s, none of them by the log. At 80,000 neurons, 2 of 26,000 ticks were late, with both designs taking turns |
 | 99.8% of samples | 99.98% in both of those runs. Down to 96.8% while the sender's own machine stalls, which neither design can help |
 | one machine lost: 10 ms | The leader, on an idle machine of a set: 1.2 ms. A kill on three local nodes: at most 0.3 ms. **Missed** when a paused leader comes back there: 8 to 16 ms, where the release has 47 to 84 |
+
+That last miss is open. As the node comes back, both others have turns of 10 to 30 ms, and a profile shows them packing its modules' tails on their own threads. No design was tried against that.
