@@ -62,6 +62,31 @@ On an idle machine of 32 cores with AVX2, at `--scale 0.125`, for 2,300 ticks wi
 The largest zone's 573 Purkinje cells had been cut into two strips, each padded to 1,024 places. Groups of up to 2,048 now stay in one. That took 3.5% off the whole engine's time with AVX2, in one run,
 and that zone is about a fifth of it. The whole run was not timed again.
 
+## The second permutation: modulo a prime
+
+With AVX2, permuting was 8% of a whole run of `mammal`. Dropping the padding took about 25 of its 42 instructions for 16 places, and there were 1.44 places for each synapse.
+
+I had rejected a prime since a deck as long as each strip would be too much to fetch. But a deck needs only as many cards as a source has synapses, which is mostly under 256. Adding a term and multiplying by a factor
+modulo a prime makes any two cards an exactly uniform pair, and Montgomery's product does that in seven instructions of 16 bits. The padding is the gap to the next prime, so it is taken out of a whole batch afterwards.
+
+| Option | |
+|---|---|
+| One short deck for all primes | On paper, three evenly spaced targets would share a source up to seven times too often. Not built |
+| The width itself as the modulus, with no padding | On paper, targets half a strip apart might never share one. Not built |
+| A deck for each prime, and a keyed flip of bits | The test at full size found one repeated run of gaps |
+| **The same, with a keyed step before the flip** | Passes, and so does a new test of triples. 21 instructions |
+| Padding to at least 257 | A narrow strip at a band's edge was mostly padding, and dropping it took 6% of `cerebellar`. It is now 61 |
+
+Microseconds a tick with AVX2, at 1/8. The builds shared one core of a busy Zen 5, one run each, before the keyed step was added.
+
+| | Filling, before | after | All, with [the cells' loops](uneven-brains-on-one-machine.md), before | after |
+|---|---|---|---|---|
+| `mammal` | 837 | 566 | 8,788 | 8,112 |
+| `sleep` | 1,086 | 451 | 12,176 | 11,165 |
+
+Two fifths of what was left in `mammal` was waiting for the deck, which is now fetched first. Drawing a subrow's targets and words in one loop then took a full-size zone's filling from 540 to 428.
+Strips of half or twice the width, or undivided ones for Purkinje cells, were all within 2%.
+
 ## Also tried, from the profile
 
 | | |

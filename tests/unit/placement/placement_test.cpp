@@ -346,6 +346,22 @@ Plan plan_as_surveyed(const Model& model, const std::vector<NodeSpec>& nodes, Pl
   return plan_placement(model, Wiring(model), assumed_costs(model), nodes, 2, options);
 }
 
+TEST(Placement, ALocalRunWithMoreModulesThanThreadsGetsOneDeparture) {
+  Model model = equal_modules(30, 10);
+  for (ModuleId module = 0; module < 30; ++module) {
+    connect(model, module, (module + 1) % 30, 3);
+    connect(model, (module + 1) % 30, module, 3);
+  }
+  Costs costs{.phases = {{}}, .modules = std::vector(30, ModuleCost{0.2, {0.2F}})};
+  costs.modules[0] = {1.5, {1.5F}};
+  const auto departures = [&](double one_way_ms) {
+    return plan_placement(model, Wiring(model), costs, equal_nodes(6, 4), 1, {.one_way_ms = one_way_ms})
+        .departures;
+  };
+  EXPECT_EQ(departures(0), 1);
+  EXPECT_GT(departures(0.1), 1);
+}
+
 TEST(Placement, NodesWithManyTightLinksGetFewerAndSharedDepartures) {
   const auto plan_for = [](ModuleId modules, NodeId nodes, float cores) {
     Model model = equal_modules(modules, 10);
