@@ -104,12 +104,12 @@ HWY_INLINE auto word_writer(const Generator& generator, std::uint32_t row, std::
   };
   Words counters = in_word(0, hn::ShiftRight<2>(lanes)) | in_word(1, hn::Set(kWord, row));
   if (HWY_UNLIKELY(first != 0)) counters += in_word(0, hn::Set(kWord, first / 4));
-  return [&generator, counters, words, stride = in_word(0, hn::Set(kWord, kWidth / 4))](std::size_t at)
-             MYELIN_INLINE mutable {
-               hn::StoreU(generator.draw(counters), kWord, words + at);
-               hn::StoreU(generator.draw(counters += stride), kWord, words + at + kWidth);
-               counters += stride;
-             };
+  return
+      [&generator, counters, words, stride = in_word(0, hn::Set(kWord, kWidth / 4))](std::size_t at) mutable {
+        hn::StoreU(generator.draw(counters), kWord, words + at);
+        hn::StoreU(generator.draw(counters += stride), kWord, words + at + kWidth);
+        counters += stride;
+      };
 #else
   return [=, &generator](std::size_t at) {
     if (at % 4 == 0) generator.fill(first + at, row, words + at, kHalves);
