@@ -39,7 +39,7 @@ A paced run that stays over a minute late has only outliers. A window then reads
 With `syncfs` first it took 3.3 s, since that waits for everybody's data. Eight threads that each read and wrote took 4.3 s for `files`, and the simulation cannot run such readers.
 
 The repair now fetches the small chunks that fit in one part together, and they share their syncs. That took it from 270 files a second to 500, a tenth of what the disk can do.
-The next limit seems to be the 1,024 transfers of an order, with a review between two orders. Larger orders have not been tried. Large chunks were not timed.
+The next limit seems to be the 1,024 transfers of an order, with a review between two orders. Larger orders have not been tried. Large chunks were not timed. [Both came later](bounded-memory.md#speed).
 
 ## Snapshots by default: not built
 

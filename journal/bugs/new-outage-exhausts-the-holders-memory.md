@@ -17,3 +17,5 @@
 - **Cause.** The plan already has two chunks of tail for each copy, and the whole tail was held against what was left.
 - **Fix.** Those two chunks count against the plan. The tester's script then gave 38, 47, 59 and 172 ms, and 24 to 44 ms with no fault, on a loaded machine.
 - **Test.** `TailMemory.HasRoomForWhatWasPlannedAndAQuarterOfTheRest`.
+
+What was left open here has since been [mended](../bounded-memory.md).

@@ -8,3 +8,5 @@
 - **Cost.** Without another node the run stays short of a copy, and the small one is tried again and again.
 - **Open.** The tester's own case still kills the node. Its run is the latest, which the nodes keep open, and the small node had 82 MB of module log of its own when it died
   (`test_a_small_node_outlives_the_loss_of_a_holder_of_the_latest_run`). Nor does the check count what a live run takes, and a source holds a tail and its encoding at once.
+
+What was left open here has since been [mended](../bounded-memory.md).

@@ -10,3 +10,5 @@
 - **Cost.** A start reads those snapshots, to see that they are intact. The log that it then writes anew lacks the checkpoints that were left out.
 - **Open.** Unwritten snapshots take memory without a bound, in the run and at a start, so the tester's case still kills the holders (`test_snapshots_that_wait_for_the_disk_take_bounded_memory`).
   Holding a copy back for them was not tried. A start also still loads every checkpoint of a module that has pages.
+
+What was left open here has since been [mended](../bounded-memory.md).
