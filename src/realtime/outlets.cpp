@@ -62,7 +62,8 @@ void Outlets::expect(std::span<const std::shared_ptr<Pipeline>> pipelines, Tick 
     const Tick tick = pipeline->tick();
     const auto is_known = [&](FeedId feed) { return pipeline->known_until(feed, tick) >= gate; };
     return tick < gate && gate - tick <= kTimetableTicks && goal_of(*pipeline) == gate &&
-           std::ranges::all_of(context_.run->feeds.into(pipeline->module()), is_known);
+           (pipeline->input_until() >= gate ||
+            std::ranges::all_of(context_.run->feeds.into(pipeline->module()), is_known));
   };
   if (pipelines.empty() || !std::ranges::all_of(pipelines, takes_part)) return;
   sharing_->round_end = gate;
