@@ -16,6 +16,10 @@ constexpr Tick kFarAhead = 2 * kBlockTicks;
 constexpr Nanos kBacklogWait = 2 * kMillisecond;
 constexpr Nanos kCrossingTime = 500 * kMillisecond;
 constexpr std::size_t kMostEncodedBetweenTicks = 256 << 10;
+// A node that comes back asks for the tails of all its modules at once, and seals must not wait for their
+// sum.
+constexpr std::size_t kMostEncodedOfALongTail = 16 << 10;
+constexpr std::size_t kFewBlocks = 4;
 
 // A reserve would never catch up with it. A tail spans up to two chunks, or more if it has pages.
 bool outgrows_trickle(const Tail& tail) {
@@ -126,7 +130,8 @@ void Shipper::send(NodeId to, Asker& asker, msg::Shipment shipment, const Tail& 
   std::size_t bytes = 0;
   for (const BlockPtr& block : shipment.blocks) bytes += block->bytes();
   for (const CheckpointPtr& checkpoint : shipment.checkpoints) bytes += checkpoint->state.size();
-  if (bytes <= kMostEncodedBetweenTicks) return context_.send(to, std::move(shipment), asker.channel());
+  if (bytes <= (shipment.blocks.size() > kFewBlocks ? kMostEncodedOfALongTail : kMostEncodedBetweenTicks))
+    return context_.send(to, std::move(shipment), asker.channel());
 
   asker.encoding = true;
   const auto message = std::make_shared<Bytes>();
