@@ -79,4 +79,5 @@ which slows the seals that have the least time. Two senders' samples for one tic
 | 99.8% of samples | 99.98% in both of those runs. Down to 96.8% while the sender's own machine stalls, which neither design can help |
 | one machine lost: 10 ms | The leader, on an idle machine of a set: 1.2 ms. A kill on three local nodes: at most 0.3 ms. **Missed** when a paused leader comes back there: 8 to 16 ms, where the release has 47 to 84 |
 
-That last miss is open. As the node comes back, both others have turns of 10 to 30 ms, and a profile shows them packing its modules' tails on their own threads. No design was tried against that.
+As that node came back, both others had turns of 10 to 30 ms, and a profile showed them packing its modules' tails on their own threads.
+Long tails are now encoded on another thread from 16 KiB on, not 256. Over five pauses each, side by side on a busy machine, the worst tick went from 4 to 18 ms late to 0 to 10.5. So one pause still missed.
