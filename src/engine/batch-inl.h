@@ -108,7 +108,7 @@ HWY_NOINLINE std::size_t fill_shuffled(const Subrows& subrows, Cursor& cursor, B
                          beside);
         };
         if constexpr (kNeedsWords) {
-          write(word_writer(generator, numbers[index], done, batch.words + filled));
+          write(WordWriter(generator, numbers[index], done, batch.words + filled));
         } else {
           write([](std::size_t /*at*/) {});
         }

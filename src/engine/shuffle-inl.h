@@ -95,27 +95,46 @@ class Permuter {
 };
 
 // Draws a subrow's words from the `first` on, as many at a call as a vector has targets.
-HWY_INLINE auto word_writer(const Generator& generator, std::uint32_t row, std::uint32_t first,
-                            std::uint32_t* words) {
+class WordWriter {
+ public:
 #if HWY_TARGET <= HWY_SSE4
-  const Words lanes = hn::Iota(kWord, 0);
-  const auto in_word = [&](std::uint32_t word, Words values) MYELIN_INLINE {
-    return hn::IfThenElseZero((lanes & hn::Set(kWord, 3)) == hn::Set(kWord, word), values);
-  };
-  Words counters = in_word(0, hn::ShiftRight<2>(lanes)) | in_word(1, hn::Set(kWord, row));
-  if (HWY_UNLIKELY(first != 0)) counters += in_word(0, hn::Set(kWord, first / 4));
-  return
-      [&generator, counters, words, stride = in_word(0, hn::Set(kWord, kWidth / 4))](std::size_t at) mutable {
-        hn::StoreU(generator.draw(counters), kWord, words + at);
-        hn::StoreU(generator.draw(counters += stride), kWord, words + at + kWidth);
-        counters += stride;
-      };
+  HWY_INLINE WordWriter(const Generator& generator, std::uint32_t row, std::uint32_t first,
+                        std::uint32_t* words)
+      : counters_(in_word(0, hn::ShiftRight<2>(hn::Iota(kWord, 0))) | in_word(1, hn::Set(kWord, row))),
+        generator_(generator),
+        words_(words) {
+    if (HWY_UNLIKELY(first != 0)) counters_ += in_word(0, hn::Set(kWord, first / 4));
+  }
+
+  HWY_INLINE void operator()(std::size_t at) {
+    const Words stride = in_word(0, hn::Set(kWord, kWidth / 4));
+    hn::StoreU(generator_.draw(counters_), kWord, words_ + at);
+    hn::StoreU(generator_.draw(counters_ += stride), kWord, words_ + at + kWidth);
+    counters_ += stride;
+  }
+
+ private:
+  // Zero in the other three words of each quad.
+  static HWY_INLINE Words in_word(std::uint32_t word, Words values) {
+    return hn::IfThenElseZero((hn::Iota(kWord, 0) & hn::Set(kWord, 3)) == hn::Set(kWord, word), values);
+  }
+
+  Words counters_;
 #else
-  return [=, &generator](std::size_t at) {
-    if (at % 4 == 0) generator.fill(first + at, row, words + at, kHalves);
-  };
+  WordWriter(const Generator& generator, std::uint32_t row, std::uint32_t first, std::uint32_t* words)
+      : row_(row), first_(first), generator_(generator), words_(words) {}
+
+  void operator()(std::size_t at) const {
+    if (at % 4 == 0) generator_.fill(first_ + at, row_, words_ + at, kHalves);
+  }
+
+ private:
+  std::uint32_t row_;
+  std::uint32_t first_;
 #endif
-}
+  const Generator& generator_;
+  std::uint32_t* words_;
+};
 
 // Fills the places of a batch's padding with its last synapses, and returns its new size. Padding is rare, so
 // the runs that have some are listed first, with no branch to guess.
