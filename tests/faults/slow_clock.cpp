@@ -2,6 +2,7 @@
 // cluster can keep pace. A clock shows its true reading divided by that, so all processes agree, deadlines
 // and durations convert alike, and no lock is needed that could hide a race. TCP's timers keep true time.
 #include <dlfcn.h>
+#include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <sys/timerfd.h>
@@ -60,6 +61,11 @@ int nanosleep(const timespec* duration, timespec* left) {
   const int result = original<nanosleep>(__func__, &asked, &truly_left);
   if (left != nullptr) *left = slowed(truly_left);
   return result;
+}
+
+int ppoll(pollfd* descriptors, nfds_t count, const timespec* duration, const sigset_t* signals) {
+  const timespec asked = duration != nullptr ? true_time(*duration) : timespec{};
+  return original<ppoll>(__func__, descriptors, count, duration != nullptr ? &asked : nullptr, signals);
 }
 
 int timerfd_settime(int timer, int flags, const itimerspec* times, itimerspec* former) noexcept {
