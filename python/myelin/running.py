@@ -61,6 +61,7 @@ class RunOptions(LaunchOptions, total=False):
     rover: bool
     first_tick: int
     snapshot_at: int | Sequence[int]
+    no_default_snapshots: bool
 
 
 class ForkOptions(RunOptions, total=False):
@@ -332,7 +333,7 @@ def _flags(options: Mapping[str, object]) -> list[str]:
     for name, value in options.items():
         if value is None:
             continue
-        if name in ("rover", "even", "wait"):
+        if name in ("rover", "even", "wait", "no_default_snapshots"):
             flags += [f"--{name}"] if value else []
         elif name == "snapshot_at":
             flags += [f"--snapshot-at={tick}" for tick in np.ravel(np.asarray(value))]

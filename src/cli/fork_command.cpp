@@ -5,6 +5,7 @@
 
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
+#include <numeric>
 #include <ranges>
 
 #include "cli/launch.h"
@@ -17,10 +18,12 @@
 #include "client/open_ticks.h"
 #include "client/work_meter.h"
 #include "fork/inheritance.h"
+#include "fork/later_snapshots.h"
 #include "fork/snapshot_search.h"
 #include "launch/feeder.h"
 #include "launch/interrupts.h"
 #include "launch/life_cycle.h"
+#include "launch/this_machine.h"
 #include "rover/inherited_drive.h"
 #include "rover/rover_files.h"
 
@@ -81,6 +84,27 @@ class Parent {
     }
     seek(options.first_tick);
     return at_;
+  }
+
+  // Whether it has got there by recomputing in this process. That spares a scratch run its copy of a long
+  // past, but a cluster computes a large brain sooner.
+  bool reach(Tick at) {
+    constexpr Tick kLongPast = 16 * kChunkTicks;
+    constexpr double kLongestMs = 20'000;
+    const Setup& setup = *run_.setup();
+    const Plan& plan = setup.plan;
+    if (at - setup.options.first_tick < kLongPast || plan.bytes.empty() ||
+        std::reduce(plan.bytes.begin(), plan.bytes.end()) > memory_limit() / 4)
+      return false;
+    const Tick from = seek_before(at);
+    const unsigned threads = default_threads(1);
+    const double tick_ms = std::reduce(plan.work.begin(), plan.work.end()) / threads;
+    if (snapshots_.empty() || tick_ms * static_cast<double>(at - from) > kLongestMs) return false;
+    snapshots_ =
+        later_snapshots(run_, snapshots_, from, round_down(at, kBlockTicks), threads,
+                        printing_meter(fmt::format("recomputing ticks {} to {}", from, at - 1)), interrupted);
+    at_ = at;
+    return true;
   }
 
   // For a new run from where the last seek ended.
@@ -179,6 +203,7 @@ void recompute(Parent& parent, const Model& model, const ForkArguments& argument
                         .first_tick = first,
                         .paced = false};
   options.without = arguments.options.without;
+  options.no_default_snapshots = true;
   options.wait = arguments.options.wait;
   options.name = arguments.options.name;
   options.model_name = arguments.options.model_name;
@@ -245,7 +270,7 @@ void fork_run(ForkArguments arguments) {
 
   const bool cuts_anew =
       !keeps_parts(model, options.machines) && arguments.at >= options.first_tick + kBlockTicks;
-  if (cuts_anew || !parent->seek(arguments.at)) {
+  if (cuts_anew || !(parent->seek(arguments.at) || parent->reach(arguments.at))) {
     recompute(*parent, model, arguments, scratch.emplace(options.out).path);
     if (!parent.emplace(scratch->path).seek(arguments.at))
       throw RunError("the recomputed state cannot be read");

@@ -23,6 +23,7 @@
 #include "launch/missed_ends.h"
 #include "launch/received_folder.h"
 #include "launch/remote_nodes.h"
+#include "launch/snapshot_schedule.h"
 #include "launch/supervisor.h"
 #include "model/wording.h"
 #include "platform/posix/posix_files.h"
@@ -116,12 +117,28 @@ std::vector<NodeSpec> keep_answering_nodes(ClusterFile& cluster, const std::vect
   return spares;
 }
 
+// The folder need not exist yet.
+double free_disk_at(const fs::path& folder) {
+  std::error_code missing;
+  for (fs::path path = fs::absolute(folder);; path = path.parent_path()) {
+    const fs::space_info space = fs::space(path, missing);
+    if (!missing) return static_cast<double>(space.available);
+    if (!path.has_relative_path()) return 0;
+  }
+}
+
 void plan(Setup& setup, const Costs& costs, const ClusterFile& cluster, const LaunchOptions& options) {
   setup.nodes = cluster.nodes;
   Planning planning = plan_model(setup.model, costs, cluster, options.machines, setup.options.paced);
   refuse_for(planning.shortage);
   setup.plan = std::move(planning.plan);
   setup.options.reserves = !options.no_reserves && needs_reserves(setup);
+  setup.options.snapshots = snapshot_blocks(options, setup.options.forked_at.value_or(options.first_tick));
+  setup.options.unasked_snapshots.clear();
+  if (options.machines.cluster.empty()) {
+    for (NodeSpec& node : setup.nodes) node.free_disk = free_disk_at(options.out);
+  }
+  if (!options.no_default_snapshots) schedule_snapshots(setup, planning.splitting.costs.modules);
 }
 
 // Leaves only the run's nodes in `cluster`.

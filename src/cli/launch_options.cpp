@@ -115,6 +115,8 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
   command.add_flag("--stay", options.stay, "Move modules only when a node fails, and never for their load");
   command.add_flag("--no-reserves", options.no_reserves,
                    "Spare the network a third copy of recent ticks; readers wait longer in a failure");
+  command.add_flag("--no-default-snapshots", options.no_default_snapshots,
+                   "Keep only those of --snapshot-at; forks from elsewhere take longer");
   const auto store_snapshots = [&options](const std::vector<std::string>& ticks) {
     for (const std::string& tick : ticks)
       options.snapshots.push_back(number_within("--snapshot-at", tick, Tick{0}, kMaxTick));

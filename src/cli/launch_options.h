@@ -43,6 +43,7 @@ struct LaunchOptions {
   Nanos lead = RunOptions().lead;
   std::optional<std::uint64_t> seed;  // replaces the model's
   bool no_reserves = false;
+  bool no_default_snapshots = false;
   bool stay = false;   // modules move only for failures
   bool rover = false;  // keeps `myelin rover RUN` running beside the nodes
   std::vector<Tick> snapshots;

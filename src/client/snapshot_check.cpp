@@ -30,6 +30,7 @@ SnapshotCheck check_snapshots(const Setup& setup, const Progress& progress, cons
   const std::vector<Tick>& ticks = setup.options.snapshots;
   for (std::uint32_t number = 0; number < ticks.size() && ticks[number] <= progress.saved; ++number) {
     const Tick tick = ticks[number];
+    if (!is_asked_snapshot(setup.options, tick)) continue;
     for (ModuleId module = 0; module < setup.model.part_count() && tick > setup.options.first_tick;
          ++module) {
       std::vector<NodeId> with_file;

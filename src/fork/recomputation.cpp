@@ -76,7 +76,8 @@ Tick Recomputation::seek(StreamReader& record, Tick tick) {
   return tick_;
 }
 
-void Recomputation::begin(Tick tick, const std::vector<Snapshot>& snapshots) {
+void Recomputation::begin(Tick tick, const std::vector<Snapshot>& snapshots,
+                          const std::function<void(ModuleId)>& took_logged) {
   const Tick first = blueprint_->options.first_tick;
   for (auto& [part, spikes] : spikes_) {
     spikes.reset(tick - kLongestReach);
@@ -93,6 +94,8 @@ void Recomputation::begin(Tick tick, const std::vector<Snapshot>& snapshots) {
       stepper.take_logged(*logged);
       stepper.run(logged->to(), parallel_);
       close_block(part, logged->digest);
+      if (took_logged) took_logged(part);
+      stepper.checkpoint.reset();
       if (logged->to() > tick - kLongestReach) recent.push_back(logged);
     }
     stepper.recall(recent);
@@ -127,7 +130,6 @@ void Recomputation::advance(const StreamReader& record, Tick tick, const std::fu
 
 void Recomputation::retrace(const StreamReader& record, Tick saved, const std::function<bool()>& interrupted,
                             const std::function<void(Tick)>& take) {
-  begin(blueprint_->options.first_tick, {});
   std::vector<ModuleId> senders;
   std::ranges::set_difference(std::views::keys(spikes_), computed_, std::back_inserter(senders));
   BlockReader blocks(record, senders, tick_, saved);
@@ -185,8 +187,8 @@ void Recomputation::step(ModuleId part) {
 
 void Recomputation::close_block(ModuleId part, Digest saved) {
   Stepper& stepper = *steppers_.at(part);
-  stepper.close_block();
   stepper.checkpoint.reset();
+  stepper.close_block();
   if (stepper.block->digest == saved) return;
   throw RunError(fmt::format("module {} differs from its record in ticks {} to {}",
                              blueprint_->model.part_name(part), stepper.block->from, stepper.tick() - 1));

@@ -27,7 +27,10 @@ class Recomputation {
   // `interrupted`; after either call has thrown, the object is of no more use.
   void advance(const StreamReader& record, Tick tick, const std::function<bool()>& interrupted);
 
-  // For parts that have no record: from the first tick to a saved mark, in the blocks that their holders had.
+  // In place of those two. It begins with a snapshot of each computed part, or at the first tick with none,
+  void begin(Tick tick, const std::vector<Snapshot>& snapshots,
+             const std::function<void(ModuleId)>& took_logged = {});
+  // and goes to a saved mark without reading those parts' records, in the blocks that their holders had.
   // `take` is called at the end of each, and has to check it.
   void retrace(const StreamReader& record, Tick saved, const std::function<bool()>& interrupted,
                const std::function<void(Tick reached)>& take);
@@ -36,7 +39,6 @@ class Recomputation {
   const Engine& engine(ModuleId part) const { return steppers_.at(part)->engine(); }
 
  private:
-  void begin(Tick tick, const std::vector<Snapshot>& snapshots);
   void hear(const BlockRow& row, std::span<const ModuleId> parts, Tick to);
   void step_to(Tick tick);
   void step(ModuleId part);

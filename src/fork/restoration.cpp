@@ -102,10 +102,7 @@ class RestoredCopy {
     const bool replaced =
         sweeps.end_from(page.id.number) + sweeps.period() <= latest_base(run_.options.first_tick, saved_);
     if (replaced && page.id.kind != FileId::Kind::kKeptPage) return;
-    archive::PutPage put{page.id};
-    for (const Bytes& bytes : page.parts) append(put.file, bytes);
-    append(put.file, sector_sums(page));
-    store(std::move(put));
+    store(archive::PutPage{page.id, whole_file(page)});
   }
 
   void store(archive::Restore::Content content) { disk_.call(run_.id, archive::Restore{std::move(content)}); }
@@ -137,6 +134,7 @@ void restore_modules(const RunFolder& run, const Restoration& order, const WorkM
   SavedMarks marks(setup.options, record_of(log, interrupted));
   posix::ComputePool pool(order.threads);
   Recomputation recomputation(run, parts, pool);
+  recomputation.begin(setup.options.first_tick, {});
   recomputation.retrace(record, order.saved, interrupted, [&](Tick reached) {
     const std::optional<entry::Save> save = marks.take(std::min(reached, order.saved));
     for (auto& [part, copy] : copies) {

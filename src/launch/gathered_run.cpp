@@ -94,10 +94,13 @@ Outcome outcome_of(const RunFolder& run, Setup& setup) {
                    " is not over: wait for it, end it with `myelin stop`, or finish it with `myelin resume`");
 }
 
-// With the snapshots that the run has reached, and one at its end.
+// With the snapshots that were asked for and reached, and one at its end.
 Setup with_last_snapshot(Setup setup, Tick saved) {
   const Tick last = round_down(saved, kBlockTicks);
-  std::erase_if(setup.options.snapshots, [&](Tick tick) { return tick >= last; });
+  std::erase_if(setup.options.snapshots, [&](Tick tick) {
+    return tick >= last || std::ranges::binary_search(setup.options.unasked_snapshots, tick);
+  });
+  setup.options.unasked_snapshots.clear();
   if (last > setup.options.first_tick) setup.options.snapshots.push_back(last);
   return setup;
 }

@@ -48,7 +48,8 @@ void repair_after_nodes(const RunFolder& folder) {
 }
 
 void secure_snapshots(const RunFolder& folder) {
-  if (!folder.setup()->options.snapshots.empty() && !impatient()) repair_after_nodes(folder);
+  const RunOptions& options = folder.setup()->options;
+  if (options.snapshots != options.unasked_snapshots && !impatient()) repair_after_nodes(folder);
 }
 
 }  // namespace myelin

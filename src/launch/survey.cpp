@@ -101,8 +101,10 @@ float take_survey(const std::vector<Presence>& roll, std::vector<NodeSpec>& node
   const std::vector<float> tail = fit_round_trips(trips, &RoundTrips::tail);
   for (NodeId node = 0; node < nodes.size(); ++node) {
     if (nodes[node].threads == 0) nodes[node].threads = std::min(roll[node].threads, kMaxThreads);
-    if (roll[node].survey)
+    if (roll[node].survey) {
       nodes[node].memory = static_cast<double>(std::max<std::int64_t>(0, roll[node].survey->memory));
+      nodes[node].free_disk = static_cast<double>(std::max<std::int64_t>(0, roll[node].survey->free_disk));
+    }
     Conditions& conditions = nodes[node].conditions;
     conditions.from_command_ms = milliseconds(roll[node].round_trip);
     // A node that hears no other has still been timed from here.

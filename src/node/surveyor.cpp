@@ -32,6 +32,12 @@ Surveyor::Surveyor(Host& host, Peer self, const std::vector<std::string>& names,
 void Surveyor::begin() {
   if (busy() || host_.now() < stale_at_) return;
   next_ping_ = host_.now();
+  lifeline_.on_disk(
+      host_, DiskLane::kArchive, [](Files& files) { return files.free_bytes(); },
+      [this](std::int64_t bytes, const std::string& /*error*/) {
+        free_disk_ = bytes;
+        if (last_) last_->free_disk = bytes;
+      });
   const auto probe = std::make_shared<SpeedProbe>();
   host_.compute(
       0, [probe, threads = threads_](Parallel& /*parallel*/) { *probe = probe_speed(threads); },
@@ -60,7 +66,7 @@ Nanos Surveyor::poll() {
 }
 
 void Surveyor::finish(const SpeedProbe& probe) {
-  last_ = {.probe = probe, .memory = host_.memory_limit()};
+  last_ = {.probe = probe, .memory = host_.memory_limit(), .free_disk = free_disk_};
   for (const auto& [peer, samples] : std::exchange(samples_, {})) {
     // The first ones waited for the connection, and for the peer's own load to begin.
     const auto settled = std::span(samples).subspan(samples.size() / 4);

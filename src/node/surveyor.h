@@ -36,6 +36,7 @@ class Surveyor {
   std::vector<Peer> peers_;
   std::map<Peer, std::vector<Nanos>> samples_;
   std::size_t pings_ = 0;
+  std::int64_t free_disk_ = 0;
   Nanos next_ping_ = kNever;
   Nanos stale_at_ = INT64_MIN;
   std::optional<NodeSurvey> last_;

@@ -120,6 +120,13 @@ Bytes sector_sums(const PageFile& page) {
   return record;
 }
 
+Bytes whole_file(const PageFile& page) {
+  Bytes file;
+  for (const Bytes& part : page.parts) append(file, part);
+  append(file, sector_sums(page));
+  return file;
+}
+
 bool is_page_file(ByteView file, const FileId& id) { return records_of(file, id).size() == kRecords; }
 
 Bytes mend_page_file(ByteView one, ByteView other, const FileId& id) {

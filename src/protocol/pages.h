@@ -71,6 +71,7 @@ struct PageFile {
 };
 // A last record for its file, which counts for no digest: a checksum of each KiB before it, for mending.
 Bytes sector_sums(const PageFile& page);
+Bytes whole_file(const PageFile& page);
 using PageFilePtr = std::shared_ptr<const PageFile>;
 
 struct PageContent {

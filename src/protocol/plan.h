@@ -38,8 +38,9 @@ struct NodeSpec {
   float speed = 1;            // of a thread, against the cluster's usual one
   bool retired = false;       // in a client: the cluster no longer has this node of the run. Not stored
   Conditions conditions;
-  double memory = 0;   // the bytes that it may use, if a survey has found them. Not stored
-  bool taken = false;  // in a `resume`: an outsider that the run may not take in. Not stored
+  double memory = 0;     // the bytes that it may use, if a survey has found them. Not stored
+  double free_disk = 0;  // likewise, in its data folder
+  bool taken = false;    // in a `resume`: an outsider that the run may not take in. Not stored
   MYELIN_FIELDS(name, host, port, threads, zone, machine, speed, conditions)
 
   double power() const { return threads * double{speed}; }

@@ -55,11 +55,17 @@ struct RunOptions {
   bool reserves = false;          // a third node keeps each module's tail in memory
   // No tick past the end is computed or sealed, so that an extension finds them open. Lock-step implies it.
   bool exact_end = false;
-  bool auto_copies = false;  // of two copies, the second only stores while its machine is full
+  bool auto_copies = false;             // of two copies, the second only stores while its machine is full
+  std::vector<Tick> unasked_snapshots;  // those of `snapshots` that the run keeps by default
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
                 link_loss, lockstep, stay, snapshots, forked_at, unused, origin, page_bytes, sweep_step,
-                reserves, exact_end, auto_copies)
+                reserves, exact_end, auto_copies, unasked_snapshots)
 };
+
+inline bool is_asked_snapshot(const RunOptions& options, Tick tick) {
+  return std::ranges::binary_search(options.snapshots, tick) &&
+         !std::ranges::binary_search(options.unasked_snapshots, tick);
+}
 
 inline bool saves_stubs(const RunOptions& options) { return options.lockstep || options.exact_end; }
 // Otherwise only whole blocks are saved, so the last is computed past the run's end,

@@ -27,8 +27,9 @@ struct SpeedProbe {
 struct NodeSurvey {
   SpeedProbe probe;
   std::vector<RoundTrips> peers;
-  std::int64_t memory = 0;  // the bytes that the node may use, or 0 if that is not known
-  MYELIN_FIELDS(probe, peers, memory)
+  std::int64_t memory = 0;     // the bytes that the node may use, or 0 if that is not known
+  std::int64_t free_disk = 0;  // likewise
+  MYELIN_FIELDS(probe, peers, memory, free_disk)
 };
 
 namespace msg {

@@ -19,10 +19,10 @@ bool checkpoint_due(ModuleId module, Tick tick) {
   return tick % kChunkTicks == checkpoint_phase(module, kChunkTicks);
 }
 
-// A paced run is spared the checkpoints for its end, which all modules would make in the same tick.
+// A paced run is spared the checkpoints that nobody asked for, which all modules would make in the same tick.
 bool may_be_forked(const RunOptions& options, Tick tick) {
-  return std::ranges::binary_search(options.snapshots, tick) ||
-         (!options.paced && tick == round_down(options.end, kBlockTicks));
+  if (options.paced) return is_asked_snapshot(options, tick);
+  return std::ranges::binary_search(options.snapshots, tick) || tick == round_down(options.end, kBlockTicks);
 }
 
 NeuronRange hull_of(std::span<const NeuronRange> ranges) {

@@ -54,6 +54,7 @@ class DiskWatch::WatchedFiles final : public Files {
     return timed(std::min<std::size_t>(most, size(path)))->read_part(path, offset, most);
   }
   std::uint64_t failed_reads() const override { return files_.failed_reads(); }
+  std::int64_t free_bytes() override { return timed()->free_bytes(); }
   std::int64_t size(const std::string& path) override { return timed()->size(path); }
   void append(const std::string& path, ByteView bytes) override { timed(bytes.size())->append(path, bytes); }
   void sync(const std::string& path) override { timed()->sync(path); }
