@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack
+from ipaddress import IPv4Address
 from pathlib import Path
 from typing import IO
 
@@ -43,10 +44,10 @@ class LocalCluster:
         self._cores[index] = cores
 
     def start(self, nodes: int, threads: int, wire_mbit: int | None) -> None:
-        network = "10.0.0" if wire_mbit else f"127.{os.getpid() % 250 + 1}.0"
+        network = IPv4Address("10.0.0.0" if wire_mbit else f"127.{os.getpid() % 250 + 1}.0.0")
         self._myelin.output("keygen", self.file.with_name("key"))
         tables = (
-            f'[[node]]\nname = "n{index}"\naddress = "{network}.{index + 1}:7400"\nthreads = {threads}\n'
+            f'[[node]]\nname = "n{index}"\naddress = "{network + index + 1}:7400"\nthreads = {threads}\n'
             for index in range(nodes)
         )
         # An earlier release, which may take turns with this one, gives a run every node unasked.
@@ -54,11 +55,11 @@ class LocalCluster:
         self.file.write_text('key_file = "key"\n' + exclusive + "".join(tables))
         if wire_mbit:
             _configure("ip link add name switch up type bridge")
-            _configure(f"ip address add {network}.254/24 dev switch")
+            _configure(f"ip address add {network + 254}/24 dev switch")
             _configure("ip link set lo up")
         for index in range(nodes):
             if wire_mbit:
-                self._plug_in(index, f"{network}.{index + 1}", wire_mbit)
+                self._plug_in(index, str(network + index + 1), wire_mbit)
             self._start_node(index)
 
     def _spawn(self, command: list[str]) -> Process:

@@ -420,7 +420,8 @@ void ClusterView::poll(Outbox& out) {
   }
   const bool leaderless = leader_ == kNoNode || out.now > nodes_[leader_].answered + kLeaderSilence;
   const bool eager = surveying_ || !known_;
-  if (out.every(eager ? kSurveyPeriod : kRoundPeriod, next_round_)) {
+  const Nanos survey_period = std::clamp(std::ssize(nodes_) * kMillisecond, kSurveyPeriod, kRoundPeriod);
+  if (out.every(eager ? survey_period : kRoundPeriod, next_round_)) {
     std::vector<NodeId> everyone(nodes_.size());
     std::iota(everyone.begin(), everyone.end(), 0);
     ask_those_rested(eager || leaderless ? everyone : members_, out);

@@ -56,11 +56,14 @@ void BulletinSender::poll() {
 }
 
 bool BulletinSender::needs_inviting(NodeId node) const {
-  if (detector_.missed(node)) return true;
-  if (!detector_.overdue(node)) return false;
+  if (detector_.missed(node) && !is_large(*context_.run)) return true;
+  if (!detector_.missed(node) && !detector_.overdue(node)) return false;
+  const auto is_awaited = [&](NodeId relay) {
+    return detector_.overdue(relay) || (detector_.missed(relay) && detector_.trouble(relay).empty());
+  };
   // The nodes just under a failed relay bring along the reports of all those further down.
   int overdue_relays = 0;
-  tree_.relay_of(node, [&](NodeId above) { return detector_.overdue(above) && ++overdue_relays > 1; });
+  tree_.relay_of(node, [&](NodeId above) { return is_awaited(above) && ++overdue_relays > 1; });
   return overdue_relays <= 1;
 }
 

@@ -5,12 +5,14 @@
 #include <algorithm>
 
 #include "control/pairing.h"
+#include "control/relay_tree.h"
 #include "control/time_outs.h"
 #include "protocol/leads.h"
 
 namespace myelin {
 namespace {
 
+constexpr const char* kSilent = "silent";
 constexpr Nanos kMissed = kFailureTimeOut / 2;
 constexpr Nanos kTimeToAppear = kTimeOutWhilePreparing - kFailureTimeOut;
 constexpr Nanos kSlowTime = 10 * kSecond;
@@ -132,7 +134,8 @@ bool FailureDetector::silent(NodeId node) const {
   if (!entry.report) return context_.now >= patient_until_ + allowance;
   // After a stall of its own, this member reads its sockets before it judges.
   const Nanos listened_until = std::min(context_.now, reviewed_ + kMissed);
-  return listened_until >= entry.heard + kFailureTimeOut + (preparing() ? kTimeToAppear : 0) + allowance;
+  const bool is_patient = preparing() || (misses_many_ && entry.trouble != kSilent);
+  return listened_until >= entry.heard + kFailureTimeOut + (is_patient ? kTimeToAppear : 0) + allowance;
 }
 
 void FailureDetector::watch(NodeId node, const msg::Report& report, Tick due) {
@@ -316,11 +319,16 @@ void FailureDetector::review_as_noted(const Ledger& ledger) {
 }
 
 void FailureDetector::name_troubles() {
+  std::vector<NodeId> missing;
+  for (NodeId node = 0; is_large(*context_.run) && node < nodes_.size(); ++node) {
+    if (missed(node) && trouble(node) != kSilent) missing.push_back(node);
+  }
+  misses_many_ = are_too_many(missing);
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     Entry& entry = nodes_[node];
     std::string trouble;
     if (silent(node)) {
-      trouble = "silent";
+      trouble = kSilent;
     } else if (entry.report && !entry.report->trouble.empty()) {
       trouble = entry.report->trouble;
     } else if (const NodeId other = links_.blamed_for(node); other != kNoNode) {

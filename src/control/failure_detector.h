@@ -136,6 +136,7 @@ class FailureDetector {
   void name_troubles();
 
   RunContext& context_;
+  bool misses_many_ = false;  // in a large run that is more likely overload, which verdicts would add to
   Nanos reviewed_ = context_.now;
   Nanos patient_until_;          // with nodes that have yet to be heard
   double usual_service_ms_ = 0;  // the median of the nodes that compute

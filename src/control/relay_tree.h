@@ -6,6 +6,10 @@
 
 namespace myelin {
 
+// Its members could not serve all nodes directly, so trouble that many have must not make them leave the
+// tree.
+inline bool is_large(const Setup& run) { return run.nodes.size() > 64; }
+
 // Who passes on whose reports, so that no node talks to more than a few others however large the cluster is.
 // The input log's first members and `fan_out` other nodes report to the members. Each of those relays for
 // `fan_out` more, and so on, with the nodes that have least work nearest the top. Those that would double

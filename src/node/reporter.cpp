@@ -36,6 +36,8 @@ Reporter::Reporter(RunContext& context, const TickPort& port, bool founding)
   const RelayTree tree(*context.run);
   relay_ = tree.relay_of(context.self, [](NodeId /*above*/) { return true; });
   patience_ = (1 + tree.depth(context.self)) * (kPatienceForEachRelay + 2 * context.run->options.link_delay);
+  // The members invite those whose relay has failed. Without a leader, every node would turn to them.
+  if (is_large(*context.run)) patience_ = std::max(patience_, kShunTime / 2);
 }
 
 void Reporter::notice_break() {
@@ -141,7 +143,8 @@ bool Reporter::due(Tick synced) {
                 [&](const auto& child) { return context_.now > child.second.heard + 2 * kReportGap; });
   synced_ = synced;
   for (const auto& [node, child] : children_) synced_ = std::min(synced_, child.synced);
-  pressing_ = synced_ != reported_synced_ || progress.phase == Phase::kPreparing;
+  pressing_ =
+      synced_ != reported_synced_ || (progress.phase == Phase::kPreparing && !is_large(*context_.run));
   if (!context_.reached(reported_ + rest_)) return false;
   if (!inviters_.empty() && context_.running()) return true;
   // A robot may be waiting. A summary begins at the saved mark, which can move within its block.

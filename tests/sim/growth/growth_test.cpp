@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "control/relay_tree.h"
 #include "engine/engine.h"
 #include "model/load.h"
@@ -81,6 +83,49 @@ TEST(Growth, TheInputLogOfARunThatStaysLateIsCutIntoSmallChunks) {
   EXPECT_GT(late.view().progress().totals.overrun_ticks, 15'900);
   EXPECT_GT(largest, kLargestFile / 2);
   EXPECT_LT(largest, kLargestFile);
+}
+
+myelin::Setup many_idle_nodes() {
+  myelin::Setup setup{.id = 1, .numerics = kNumericsVersion, .model = parse_model(module_text(0))};
+  setup.options = {.end = 100'000};
+  for (NodeId node = 0; node < 100; ++node)
+    setup.nodes.push_back({.name = fmt::format("n{}", node), .threads = 1, .machine = node});
+  setup.plan = {.homes = {{3, 4}}, .work = {0.05}, .members = {0, 1, 2}};
+  return setup;
+}
+
+TEST(Growth, NodesOfALargeRunStayWithTheirRelaysWhileItHasNoLeader) {
+  StartedBrains brains(many_idle_nodes(), {.compute = 20 * kMicrosecond});
+  const std::vector<NodeId> members = brains.view().members();
+  std::set<NodeId> reporting;
+  brains.world.network().on_send = [&](NodeId from, NodeId to, ByteView bytes) {
+    if (to == members[0] && std::holds_alternative<msg::Reports>(decode_envelope(bytes).message))
+      reporting.insert(from);
+  };
+  for (const NodeId member : members) brains.world[member].pause();
+  brains.world.run_for(600 * kMillisecond);
+  EXPECT_LT(reporting.size(), 10);
+  for (const NodeId member : members) brains.world[member].resume();
+  EXPECT_TRUE(brains.world.run_until([&] { return brains.unsaved_ticks() < 200; }, 2 * kSecond));
+}
+
+TEST(Growth, ManyNodesOfALargeRunGetLongerToAnswerThanOne) {
+  StartedBrains brains(many_idle_nodes(), {.compute = 20 * kMicrosecond});
+  brains.view().survey(true);
+  const auto any_silent = [&] {
+    return std::ranges::count(brains.view().health(), "silent", &NodeHealth::trouble) > 0;
+  };
+  std::vector<NodeId> stalled;
+  for (NodeId node = 20; node < 100; node += 4) stalled.push_back(node);
+  for (const NodeId node : stalled) brains.world[node].pause();
+  EXPECT_FALSE(brains.world.run_until(any_silent, 1200 * kMillisecond));
+  for (const NodeId node : stalled) brains.world[node].resume();
+  EXPECT_FALSE(brains.world.run_until(any_silent, kSecond));
+
+  const RelayTree tree(*brains.setup);
+  brains.world[tree.relay_of(99, [&](NodeId above) { return tree.depth(above) == 0; })].lose_power();
+  brains.world.run_for(kSecond);
+  EXPECT_EQ(std::ranges::count(brains.view().health(), "silent", &NodeHealth::trouble), 1);
 }
 
 class FailedRelay : public ::testing::TestWithParam<void (Machine::*)()> {};
