@@ -101,3 +101,53 @@ Zen 5, and about as noisy as the set on which the targets were based. A build th
 ## The question for the third set
 
 Do the policies that won in those traces shorten the unpaced time, and with it the catching up? And how fast is the multi-area model as 32 modules, which one machine's cores cannot tell?
+
+## A flaw in the first two sets
+
+Every machine ran one idle node of each build. A node pins its threads only to cores that no other node has claimed, so at most one build on a machine was pinned, and which was chance.
+Unpinned threads wake onto each other's cores. **Both builds were therefore probably slower than they are, and the comparisons above may be unfair either way.** From the third set on each build claims
+cores under a name of its own, and I checked on one machine that all were pinned.
+
+## The third set: c7e59b05 and traced builds
+
+Zen 5 again, with 39 nodes, so that each copy that learns has a machine. `labfine` has its cerebellar modules at 0.1 ms, and `areas` is the multi-area model. `plastic60` equalled its reader's record and its replay.
+
+| Run | Build | Time | Late, % | Worst, ms | Refused | Readable, ms | Cores | Messages | Once | Start, s | Nodes | Ping, ms | Stolen, % | Notes |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| lab | 0.2.0 | 1.00 | 17.91 | 45 | 44 | 129 | 94 | 220 | 0.02 | 4.7 | 25 | 3.6; 8.3 | 9; 24 | replay equal, in 0.80 |
+| lab | main | 1.00 | 0.07 | 1 | 7 | 159 | 89 | 204 | 0.00 | 2.6 | 22 | 2.6; 5.6 | 3; 14 | replay equal, in 0.80 |
+| labfine | main | 1.00 | 13.43 | 25 | 16 | 113 | 129 | 266 | 0.06 | 2.4 | 32 | 3.0; 7.5 | 4; 27 |  |
+| lab, unpaced | hops | 0.81 | 0.00 | 0 | 0 | 115 | 81 | 179 | 0.00 | 2.4 | 22 | 2.2; 4.3 | 2; 7 |  |
+| tight, unpaced | hops | 1.07 | 0.00 | 0 | 0 | 141 | 84 | 320 | 0.00 | 2.7 | 20 | 2.4; 4.4 | 2; 11 |  |
+| lab 3, unpaced | hops | 0.73 | 0.00 | 0 | 0 | 69 | 81 | 212 | 0.00 | 1.7 | 22 | 2.4; 5.1 | 1; 16 |  |
+| lab 4, unpaced | hops | 0.77 | 0.00 | 0 | 0 | 51 | 86 | 212 | 0.00 | 1.1 | 22 | 2.3; 4.8 | 1; 14 |  |
+| lab 3 | hops | 1.00 | 0.00 | -5 | 363 | 129 | 88 | 199 | 0.00 | 2.0 | 22 | 2.3; 4.7 | 3; 27 |  |
+| lab 4 | hops | 1.00 | 0.00 | -1 | 2 | 139 | 91 | 202 | 0.01 | 1.2 | 22 | 2.2; 5.3 | 3; 24 |  |
+| lab 3 | hops | 1.00 | 0.00 | -3 | 0 | 74 | 85 | 174 | 0.00 | 1.9 | 20 | 2.4; 5.0 | 2; 15 |  |
+| lab 4 | hops | 1.00 | 14.34 | 19 | 0 | 343 | 91 | 189 | 0.03 | 1.2 | 23 | 2.3; 5.6 | 2; 21 |  |
+| plastic | learn | 1.01 | 92.86 | 134 | 32 | 177 | 160 | 295 | 0.13 | 4.3 | 36 | 3.5; 7.9 | 4; 35 |  |
+| cerebellar | uneven | 1.07 | 99.56 | 364 | 14 | 395 | 100 | 230 | 0.01 | 3.5 | 26 | 2.5; 6.3 | 3; 22 |  |
+| cerebellar unpacked | uneven | 1.03 | 67.26 | 150 | 0 | 309 | 96 | 206 | 0.00 | 1.8 | 26 | 2.6; 5.3 | 4; 18 |  |
+| mammal | uneven | 1.00 | 39.02 | 42 | 0 | 108 | 101 | 206 | 0.00 | 2.9 | 24 | 2.5; 5.2 | 2; 28 |  |
+| mammal unpacked split somatic2=3 | uneven | 1.10 | 99.83 | 405 | 2 | 169 | 107 | 245 | 0.02 | 2.2 | 26 | 2.9; 6.0 | 4; 33 |  |
+| mammal unpacked split somatic2=5 | uneven | 1.27 | 99.78 | 1053 | 6 | 273 | 119 | 292 | 0.03 | 1.9 | 28 | 3.2; 7.0 | 5; 41 |  |
+| sleep | uneven | 2.61 | 99.46 | 3859 | 59 | 371 | 194 | 694 | 0.01 | 5.7 | 34 | 2.9; 6.8 | 4; 30 |  |
+| sleep copies 1 compute nodes 26 | uneven | 2.60 | 99.38 | 3831 | 2 | 464 | 104 | 246 | 1.00 | 2.3 | 20 | 2.2; 5.1 | 2; 23 |  |
+| cerebellar unpacked split zone14=3,zone10=2 | uneven | 1.30 | 99.53 | 1175 | 5 | 938 | 114 | 177 | 0.05 | 1.3 | 26 | 3.2; 8.5 | 6; 47 |  |
+| areas, unpaced, copies 1 | main | 11.45 | 0.00 | 0 | 0 | 78 | 373 | 823 | 1.00 | 6.7 | 32 | 2.2; 5.2 | 2; 27 |  |
+| burst lost | 0.2.0 | 1.03 | 50.75 | 733 | 66 | 504 | 109 | 236 | 0.06 | 13.2 | 28 | 2.6; 6.6 | 6; 26 | late for 4900 |
+| burst lost | main | 1.02 | 49.97 | 755 | 1034 | 567 | 107 | 304 | 0.03 | 3.2 | 28 | 2.9; 6.7 | 4; 29 | late for 4900 |
+| burst slow | main | 1.09 | 51.00 | 978 | 1595 | 517 | 112 | 317 | 0.03 | 2.4 | 28 | 3.0; 7.3 | 5; 29 | late for 4900 |
+| lab leader | main | 1.00 | 2.52 | 11 | 59 | 672 | 93 | 203 | 0.08 | 2.2 | 24 | 2.6; 6.9 | 4; 32 |  |
+| lab lost | main | 1.00 | 11.42 | 18 | 127 | 219 | 94 | 237 | 0.02 | 2.2 | 24 | 2.6; 5.8 | 4; 27 |  |
+| plastic60 lost | learn | 1.00 | 34.03 | 325 | 330 | 190 | 51 | 87 | 0.05 | 3.8 | 16 | 2.2; 5.0 | 2; 21 |  |
+| burst | 0.2.0 | 1.00 | 32.22 | 692 | 50 | 506 | 105 | 225 | 0.07 | 2.0 | 28 | 2.4; 5.6 | 4; 29 | late for 3089 |
+| burst | main | 1.00 | 28.08 | 613 | 113 | 553 | 106 | 293 | 0.04 | 1.8 | 28 | 2.4; 5.4 | 4; 20 | late for 2647 |
+| mammal | 0.2.0 | 1.19 | 99.77 | 565 | 46 | 206 | 109 | 192 | 0.00 | 10.6 | 22 | 2.2; 4.7 | 2; 37 |  |
+| cerebellar | 0.2.0 | 1.20 | 99.10 | 588 | 18 | 179 | 109 | 197 | 0.00 | 7.8 | 22 | 2.4; 5.2 | 2; 13 |  |
+
+The runs with over a thousand refused samples are those in which the rover's own machine had 29% stolen.
+
+## The question for the fourth set
+
+With the last changes in, how do main and 0.2.0 compare on each target, in turn and repeatedly, and over minutes where the target asks for that?
