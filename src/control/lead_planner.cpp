@@ -23,6 +23,10 @@ constexpr Nanos kShortestStay = kSecond / 2;
 constexpr Nanos kLasting = 250 * kMillisecond;
 // For a new leader to get a checkpoint and catch up.
 constexpr Nanos kTimeToJoinIn = 400 * kMillisecond;
+// A node that is so much slower shares its cores with other work. It then also waits for them between tasks,
+// which its costs do not show.
+constexpr double kSharesItsCores = 1.7;
+constexpr double kWaitsForCores = 2;
 // A node that does not answer counts as so many times slower.
 constexpr double kSilentSlowdown = 1000;
 
@@ -94,14 +98,17 @@ LeadPlanner::Costs LeadPlanner::measure() {
               .leaders = leading_holders(run, context_.placement, run.wiring.links),
               .overtaken = std::vector<bool>(run.nodes.size())};
   for (NodeId node = 0; node < run.nodes.size(); ++node)
-    costs.load_of_thread.push_back(slowness(node) / run.nodes[node].threads);
+    costs.load_of_thread.push_back(slowness(node) *
+                                   (detector_.slowdown(node) > kSharesItsCores ? kWaitsForCores : 1) /
+                                   run.nodes[node].threads);
   for (ModuleId module = 0; module < costs.work.size(); ++module) measure_module(module, costs);
   costs.subsides = smooth(costs.work);
   for (ModuleId module = 0; module < costs.work.size(); ++module) {
     for (const Holder& holder : std::span(context_.placement.holders[module]).first(2)) {
       if (!holder.computes) continue;
       const double load = costs.loads[holder.node] += costs.work[module] * costs.load_of_thread[holder.node];
-      costs.bursts |= load > kOverload * slowness(holder.node) && costs.lateness > kTellingLag;
+      costs.bursts |= load > kOverload * costs.load_of_thread[holder.node] * run.nodes[holder.node].threads &&
+                      costs.lateness > kTellingLag;
     }
   }
   return costs;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/time_outs.h"
+#include "protocol/leads.h"
 
 namespace myelin {
 namespace {
@@ -91,6 +92,20 @@ void Reporter::take(const msg::Notice& notice) {
     unacknowledged_.pop_front();
 }
 
+// A burst is shared out by these reports, and is over after a few usual gaps. An overload that lasts gains
+// nothing by more of them.
+void Reporter::note_load(const msg::Report& report) {
+  constexpr Nanos kLongestHurry = 2 * kSecond;
+  if (!context_.run->options.reserves || !context_.running()) return;
+  double threads = 0;
+  for (const msg::CopyReport& copy : report.copies)
+    threads += static_cast<double>(copy.status.tick_cost) / kTickLength;
+  if (threads <= kOverload * context_.run->nodes[report.usage.node].threads) return;
+  if (context_.now - kLongestHurry > std::exchange(overloaded_at_, context_.now))
+    overloaded_since_ = context_.now;
+  hurries_until_ = std::min(context_.now + kReportGap, overloaded_since_ + kLongestHurry);
+}
+
 void Reporter::relay(NodeId from, msg::Reports& reports) {
   branches_.heard(from, reports.reports.front());
   children_[from] = {reports.synced, context_.now};
@@ -98,6 +113,7 @@ void Reporter::relay(NodeId from, msg::Reports& reports) {
     const NodeId node = report.usage.node;
     if (node == context_.self) continue;
     branches_.route(node, from);
+    note_load(report);
     gathering_.add(std::move(report));
   }
   for (msg::Pair& pair : reports.pairs) {
@@ -151,7 +167,7 @@ bool Reporter::due(Tick synced) {
   const bool step_synced =
       context_.run->options.lockstep && synced_ >= progress.stepped() && synced_ > progress.saved;
   if (step_synced && (pressing_ || reported_saved_ != progress.saved)) return true;
-  return context_.reached(reported_ + kReportGap) ||
+  return context_.reached(reported_ + (context_.now < hurries_until_ ? kReportGap / 3 : kReportGap)) ||
          (pressing_ && context_.reached(pressed_ + kLeastReportGap));
 }
 
@@ -184,6 +200,7 @@ void Reporter::send(msg::Report report) {
   report.transit = transit_;
   report.memory = context_.host.memory_limit();
   report.usage = usage_;
+  note_load(report);
   report.placement_version = context_.placement.version;
   report.failure = context_.failure;
   links_.probe();

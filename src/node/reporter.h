@@ -45,6 +45,7 @@ class Reporter {
   void shun_relay();
   NodeId choose_relay();
   void count_usage();
+  void note_load(const msg::Report& report);
 
   RunContext& context_;
   const TickPort& port_;
@@ -59,6 +60,9 @@ class Reporter {
   Nanos rest_ = 0;  // after that report, before any other
   Nanos pressed_;   // when a report last went early
   bool pressing_ = false;
+  Nanos overloaded_since_ = 0;  // this node, or one whose reports it relays
+  Nanos overloaded_at_ = INT64_MIN;
+  Nanos hurries_until_ = INT64_MIN;
   Tick synced_ = kMaxTick;
   Tick reported_synced_ = kMaxTick;
   Tick reported_saved_ = 0;

@@ -92,7 +92,7 @@ void Trial::catch_up_after_burst() {
   cluster_.tally().counts[title + ": further copies"] += std::ssize(last_ticks) - 2 * std::int64_t{modules};
   // One of 12 modules is a third of a node's work, so that shape gains less from sharing.
   const bool is_coarse = modules < 4 * kMirrorPairs;
-  require(worst <= (is_coarse ? 1000 : 750) * kMillisecond, "{}: a tick was {} ms late", title,
+  require(worst <= (is_coarse ? 900 : 650) * kMillisecond, "{}: a tick was {} ms late", title,
           worst / kMillisecond);
   require(on_time - to <= (is_coarse ? 3000 : 2200), "{}: the run stayed late for {} ticks", title,
           on_time - to);

@@ -42,6 +42,28 @@ TEST(Reporter, RestsAfterAReportOfThousandsOfCopies) {
   EXPECT_TRUE(reporter.due(32));
 }
 
+TEST(Reporter, ReportsMoreOftenInABurstButNotInAnOverloadThatLasts) {
+  myelin::Setup setup = testing::example_setup();
+  setup.options.reserves = true;
+  testing::LoneNode node(setup);
+  node.context.progress = {.phase = Phase::kRunning, .clock = 1};
+  node.context.clock.observe({1, 0}, node.context.now, node.context.now);
+  const TickPort port(node.context);
+  Reporter reporter(node.context, port, true);
+  const auto reports_in_two_seconds = [&](Nanos tick_cost) {
+    int reports = 0;
+    node.run_for(2 * kSecond, [&] {
+      if (!reporter.due(0)) return;
+      reporter.send({.copies = {{{.tick_cost = tick_cost}}}});
+      ++reports;
+    });
+    return reports;
+  };
+  EXPECT_LT(reports_in_two_seconds(kTickLength), 50);
+  EXPECT_GT(reports_in_two_seconds(9 * kTickLength), 120);
+  EXPECT_LT(reports_in_two_seconds(9 * kTickLength), 50);
+}
+
 // Node 0 reports through node 4, and node 1 leads.
 class Relayed : public ::testing::Test, protected testing::LoneNode {
  protected:
