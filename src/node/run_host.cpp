@@ -42,6 +42,7 @@ class RunTickHost final : public TickHost {
   Nanos now() override { return host_->now(); }
   void post_back(std::function<void()> task) override { host_->post_back(std::move(task)); }
   void wake(unsigned threads) override { host_->wake(threads); }
+  void offer_core(unsigned thread) override { host_->offer_core(thread); }
   std::optional<unsigned> core() override { return host_->core(); }
   bool move_off(std::span<const unsigned> cores) override { return host_->move_off(cores); }
   void defer_datagrams() override { host_->defer_datagrams(); }

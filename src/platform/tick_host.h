@@ -63,6 +63,8 @@ class TickHost {
   virtual Nanos now() = 0;
   // Up to so many compute threads that sleep, or are about to, look for a task again.
   virtual void wake(unsigned threads) = 0;
+  // Nothing waits for this compute thread, so it may give its core to one that something does wait for.
+  virtual void offer_core(unsigned /*thread*/) {}
   // The core that the calling thread is on, if the host has such things.
   virtual std::optional<unsigned> core() { return std::nullopt; }
   // Moves it to any other core than these, and says whether it may use one.

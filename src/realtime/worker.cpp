@@ -25,10 +25,14 @@ bool Worker::take() {
     }
     task_ = choice.best;
     expects_task_ = choice.more_soon;
+    const unsigned threads = choice.threads_wanted();
+    if (threads > 1) host.wake(threads - 1);
+    // Others then see to the tasks. With very small modules, the time away would be many tasks' worth.
+    const bool is_tiny = task_.kind == Task::Kind::kWhole && 3 * task_.cost < kShortTask;
+    if ((task_.pipeline == nullptr || (threads > 1 && !is_tiny)) && sender_.due_since() == kNever)
+      host.offer_core(thread_);
     if (task_.pipeline == nullptr) return false;
-    if (!task_.pipeline->take(task_, thread_)) continue;
-    if (choice.threads_wanted() > 1) host.wake(choice.threads_wanted() - 1);
-    return true;
+    if (task_.pipeline->take(task_, thread_)) return true;
   }
 }
 

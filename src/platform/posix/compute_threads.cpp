@@ -9,11 +9,13 @@
 
 namespace myelin::posix {
 
-ComputeThreads::ComputeThreads(unsigned threads, const std::vector<unsigned>& cores) : members_(threads) {
+ComputeThreads::ComputeThreads(unsigned threads, const std::vector<unsigned>& cores)
+    : members_(threads), cores_(threads, cores) {
   for (unsigned id = 0; id < threads; ++id) {
-    members_[id].thread = start_thread("compute-" + std::to_string(id), [this, id, cores] {
-      if (!cores.empty()) pin_to(cores[id]);
-      serve(members_[id]);
+    members_[id].thread = start_thread("compute-" + std::to_string(id), [this, id] {
+      cores_.enter(id);
+      serve(id);
+      cores_.leave(id);
     });
   }
 }
@@ -30,13 +32,15 @@ void ComputeThreads::stop() {
   for (Member& member : members_) member.thread.join();
 }
 
-void ComputeThreads::serve(Member& self) {
+void ComputeThreads::serve(unsigned id) {
   std::unique_ptr<TickWorker> worker;
   for (std::uint32_t seen = rings_; !stopping_; seen = rings_) {
-    for (std::unique_ptr<TickWorker>& next : self.workers.take()) worker = std::move(next);
+    for (std::unique_ptr<TickWorker>& next : members_[id].workers.take()) worker = std::move(next);
     if (worker && worker->take()) {
+      cores_.begin_task(id, monotonic_now());
       worker->work();
       worker->finish();
+      cores_.end_task(id);
     } else if (!worker || !worker->expects_task() || !spin(seen)) {
       sleep(seen);
     }

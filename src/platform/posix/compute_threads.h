@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/mailbox.h"
+#include "platform/posix/compute_cores.h"
 #include "platform/posix/thread.h"
 #include "platform/tick_host.h"
 
@@ -19,6 +20,8 @@ class ComputeThreads {
   // Each thread changes over once its task has ended. The actor may be null.
   void work_for(TickActor* actor);
   void wake(unsigned threads);
+  bool are_pinned() const { return cores_.are_pinned(); }
+  void offer_core(unsigned thread) { cores_.offer_core(thread, monotonic_now()); }
   // Waits for the tasks under way.
   void stop();
 
@@ -28,12 +31,13 @@ class ComputeThreads {
     std::thread thread;
   };
 
-  void serve(Member& self);
+  void serve(unsigned id);
   // Says whether it was woken meanwhile.
   bool spin(std::uint32_t rings_seen) const;
   void sleep(std::uint32_t rings_seen);
 
   std::deque<Member> members_;
+  ComputeCores cores_;
   std::atomic<bool> stopping_ = false;
   alignas(64) std::atomic<std::uint32_t> rings_ = 0;
   std::atomic<unsigned> sleepers_ = 0;
