@@ -29,8 +29,7 @@ bool Worker::take() {
     if (threads > 1) host.wake(threads - 1);
     // Others then see to the tasks. With very small modules, the time away would be many tasks' worth.
     const bool is_tiny = task_.kind == Task::Kind::kWhole && 3 * task_.cost < kShortTask;
-    if ((task_.pipeline == nullptr || (threads > 1 && !is_tiny)) && sender_.due_since() == kNever)
-      host.offer_core(thread_);
+    if (threads > 1 && !is_tiny && sender_.due_since() == kNever) host.offer_core(thread_);
     if (task_.pipeline == nullptr) return false;
     if (task_.pipeline->take(task_, thread_)) return true;
   }

@@ -10,12 +10,11 @@
 namespace myelin::posix {
 
 ComputeThreads::ComputeThreads(unsigned threads, const std::vector<unsigned>& cores)
-    : members_(threads), cores_(threads, cores) {
+    : members_(threads), pinned_(!cores.empty()) {
   for (unsigned id = 0; id < threads; ++id) {
-    members_[id].thread = start_thread("compute-" + std::to_string(id), [this, id] {
-      cores_.enter(id);
-      serve(id);
-      cores_.leave(id);
+    members_[id].thread = start_thread("compute-" + std::to_string(id), [this, id, cores] {
+      if (!cores.empty()) pin_to(cores[id]);
+      serve(members_[id]);
     });
   }
 }
@@ -32,15 +31,13 @@ void ComputeThreads::stop() {
   for (Member& member : members_) member.thread.join();
 }
 
-void ComputeThreads::serve(unsigned id) {
+void ComputeThreads::serve(Member& self) {
   std::unique_ptr<TickWorker> worker;
   for (std::uint32_t seen = rings_; !stopping_; seen = rings_) {
-    for (std::unique_ptr<TickWorker>& next : members_[id].workers.take()) worker = std::move(next);
+    for (std::unique_ptr<TickWorker>& next : self.workers.take()) worker = std::move(next);
     if (worker && worker->take()) {
-      cores_.begin_task(id, monotonic_now());
       worker->work();
       worker->finish();
-      cores_.end_task(id);
     } else if (!worker || !worker->expects_task() || !spin(seen)) {
       sleep(seen);
     }
@@ -51,6 +48,17 @@ void ComputeThreads::serve(unsigned id) {
 void ComputeThreads::wake(unsigned threads) {
   ++rings_;
   if (sleepers_ > 0) ::syscall(SYS_futex, &rings_, FUTEX_WAKE_PRIVATE, threads);
+}
+
+// A thread with a packet would otherwise wait for the kernel's next timer tick, up to 4 ms, and then get the
+// core in the middle of a task. See journal/preempted-tasks.md.
+void ComputeThreads::offer_core(unsigned thread) {
+  if (!pinned_) return;
+  YieldBudget& yields = members_[thread].yields;
+  const Nanos now = monotonic_now();
+  if (!yields.allows(now)) return;
+  std::this_thread::yield();
+  yields.spend(now, monotonic_now());
 }
 
 bool ComputeThreads::spin(std::uint32_t rings_seen) const {

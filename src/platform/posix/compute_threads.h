@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "base/mailbox.h"
-#include "platform/posix/compute_cores.h"
 #include "platform/posix/thread.h"
+#include "platform/posix/yield_budget.h"
 #include "platform/tick_host.h"
 
 namespace myelin::posix {
@@ -20,8 +20,7 @@ class ComputeThreads {
   // Each thread changes over once its task has ended. The actor may be null.
   void work_for(TickActor* actor);
   void wake(unsigned threads);
-  bool are_pinned() const { return cores_.are_pinned(); }
-  void offer_core(unsigned thread) { cores_.offer_core(thread, monotonic_now()); }
+  void offer_core(unsigned thread);
   // Waits for the tasks under way.
   void stop();
 
@@ -29,15 +28,16 @@ class ComputeThreads {
   struct Member {
     Mailbox<std::unique_ptr<TickWorker>> workers;
     std::thread thread;
+    alignas(64) YieldBudget yields;
   };
 
-  void serve(unsigned id);
+  void serve(Member& self);
   // Says whether it was woken meanwhile.
   bool spin(std::uint32_t rings_seen) const;
   void sleep(std::uint32_t rings_seen);
 
   std::deque<Member> members_;
-  ComputeCores cores_;
+  const bool pinned_;
   std::atomic<bool> stopping_ = false;
   alignas(64) std::atomic<std::uint32_t> rings_ = 0;
   std::atomic<unsigned> sleepers_ = 0;

@@ -23,6 +23,12 @@ std::thread start_thread(std::string name, std::function<void()> body) {
   });
 }
 
+void pin_to(unsigned core) {
+  cpu_set_t one{};
+  CPU_SET(core, &one);
+  ::pthread_setaffinity_np(::pthread_self(), sizeof one, &one);
+}
+
 void give_way() {
   // A tenth of a usual thread's share of a busy core: enough to finish on a crowded machine.
   constexpr int kLowNiceness = 10;

@@ -19,6 +19,9 @@ inline Nanos monotonic_now() {
 // If `body` throws, the process logs the cause and exits with status 1.
 std::thread start_thread(std::string name, std::function<void()> body);
 
+// Keeps the calling thread on one core.
+void pin_to(unsigned core);
+
 // Lowers the calling thread's priority, for the processor and so for the disk.
 void give_way();
 

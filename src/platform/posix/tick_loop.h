@@ -37,9 +37,7 @@ class TickLoop final : public TickHost {
   Nanos now() override { return monotonic_now(); }
   void offer_core(unsigned thread) override { compute_threads_.offer_core(thread); }
   std::optional<unsigned> core() override { return present_core(); }
-  bool move_off(std::span<const unsigned> cores) override {
-    return compute_threads_.are_pinned() || leave_cores(cores);
-  }
+  bool move_off(std::span<const unsigned> cores) override { return leave_cores(cores); }
   void wake(unsigned threads) override { compute_threads_.wake(threads); }
   void send(Peer to, Bytes datagram) override;
   void flush() override;
