@@ -4,6 +4,7 @@
 
 #include "control/memory_budget.h"
 #include "placement/delays.h"
+#include "protocol/batch.h"
 #include "protocol/pages.h"
 
 namespace myelin {
@@ -11,6 +12,8 @@ namespace {
 
 // In the place of so many reserves. Idle nodes come first, but each one's wire takes only a few.
 constexpr int kBurdenOfCopy = 2;
+// A module that fills its node sets the pace, and each of its stages waits for any thread that is held up.
+constexpr int kBurdenOfHeavyCopy = 16;
 constexpr int kBurdenOfMember = 6;
 // Reserves of one holder's modules are all needed at once, and then share a wire and a disk.
 constexpr int kBurdenOfSameHolder = 3;
@@ -33,8 +36,11 @@ std::vector<std::int64_t> idle_room(const RunContext& context) {
 std::vector<int> burdens(const RunContext& context) {
   std::vector<int> burden(context.run->nodes.size());
   for (const NodeId member : context.members) burden[member] += kBurdenOfMember;
-  for (const std::vector<Holder>& holders : context.placement.holders) {
-    for (const Holder& holder : holders) burden[holder.node] += holder.computes ? kBurdenOfCopy : 0;
+  const std::vector<double>& work = context.run->plan.work;
+  const double heavy = heavy_cores(work);
+  for (ModuleId module = 0; const std::vector<Holder>& holders : context.placement.holders) {
+    const int of_copy = work[module++] >= heavy ? kBurdenOfHeavyCopy : kBurdenOfCopy;
+    for (const Holder& holder : holders) burden[holder.node] += holder.computes ? of_copy : 0;
   }
   for (const auto& [module, node] : context.placement.reserves) ++burden[node];
   return burden;

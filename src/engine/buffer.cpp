@@ -36,25 +36,48 @@ std::shared_ptr<char> map_huge_pages(std::size_t bytes) {
 
 // Smaller arrays lie end to end in shared pages, which go when the last of them does. On small pages, a
 // module with many projections spends a tenth of its time on misses in the TLB.
-std::shared_ptr<char> take_shared(std::size_t bytes) {
-  static std::mutex mutex;
-  static std::shared_ptr<char> pages;
-  static std::size_t used = kSharedBytes;
-  const std::scoped_lock lock(mutex);
-  if (used + bytes > kSharedBytes) {
-    pages = map_huge_pages(kSharedBytes);
-    used = 0;
+class SharedPages {
+ public:
+  static SharedPages& of_process() {
+    static SharedPages pages;
+    return pages;
   }
-  char* const first = pages.get() + used;
-  used += round_up(bytes, kCacheLine) + kCacheLine;  // with a gap, for the sanitizer to watch
-  return {pages, first};
-}
+
+  std::shared_ptr<char> take(std::size_t bytes) {
+    const std::scoped_lock lock(mutex_);
+    if (used_ + bytes > kSharedBytes) {
+      present_ = next_ ? std::move(next_) : map_huge_pages(kSharedBytes);
+      used_ = 0;
+    }
+    char* const first = present_.get() + used_;
+    used_ += round_up(bytes, kCacheLine) + kCacheLine;  // with a gap, for the sanitizer to watch
+    return {present_, first};
+  }
+
+  std::array<std::shared_ptr<char>, 2> present_and_next() {
+    const std::scoped_lock lock(mutex_);
+    if (!next_) next_ = map_huge_pages(kSharedBytes);
+    return {present_, next_};
+  }
+
+ private:
+  std::mutex mutex_;
+  std::shared_ptr<char> present_;
+  std::shared_ptr<char> next_;
+  std::size_t used_ = kSharedBytes;
+};
 
 }  // namespace
 
+void touch_memory_ahead() {
+  for (const std::shared_ptr<char>& pages : SharedPages::of_process().present_and_next()) {
+    if (pages) madvise(pages.get(), kSharedBytes, MADV_POPULATE_WRITE);
+  }
+}
+
 std::shared_ptr<void> allocate_memory(std::size_t bytes) {
-  std::shared_ptr<char> memory =
-      bytes <= kSharedBytes / 2 ? take_shared(bytes) : map_huge_pages(round_up(bytes, kHugePage));
+  std::shared_ptr<char> memory = bytes <= kSharedBytes / 2 ? SharedPages::of_process().take(bytes)
+                                                           : map_huge_pages(round_up(bytes, kHugePage));
   ASAN_UNPOISON_MEMORY_REGION(memory.get(), bytes);
   bytes_in_use += bytes;
   return {memory.get(), [memory, bytes](void* /*first*/) { bytes_in_use -= bytes; }};

@@ -13,6 +13,9 @@ inline constexpr std::uint32_t kLanes = 16;
 
 // Zeroed, and on huge pages. For what lives about as long as an engine.
 std::shared_ptr<void> allocate_memory(std::size_t bytes);
+// Touches the next 8 MB or more that small arrays will get. A fresh huge page can take a virtual machine 7
+// ms.
+void touch_memory_ahead();
 // What is now in use of that, in the whole process.
 std::size_t allocated_bytes();
 

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/hash.h"
+#include "engine/buffer.h"
 #include "engine/prefetch.h"
 #include "protocol/dense_ticks.h"
 
@@ -97,6 +98,9 @@ void Stepper::build(Parallel& parallel) {
   checkpoint_bytes_ = state.size() + (pages_ == 0 ? engine_->learnt().bytes() : 0);
   if (lists_ && !lists_->empty()) first_state_ = engine_->save({});
   lists_.reset();
+  // Its threads will take several MB for their sums when the first spikes come.
+  constexpr NeuronId kManyNeurons = 250'000;
+  if (threads_ > 1 && run_->model.part(module_).neurons.size() > kManyNeurons) engine::touch_memory_ahead();
 }
 
 // Pages that have not come yet hold anything meanwhile. That cannot reach the others, since the spikes are
@@ -129,6 +133,7 @@ void Stepper::load(const Checkpoint& from, const PageSource& pages, Parallel& pa
 void Stepper::load(const Checkpoint& from, Parallel& parallel) {
   MYELIN_WELL_FORMED(from.pages.empty() || (absorbed_ == from.pages.size() && tick() == from.tick));
   absorbed_ = 0;
+  has_ordered_room_ = false;
   swept_.clear();
   if (!engine_ || (from.state.empty() && tick() != from.tick)) build(parallel);
   block.reset();
@@ -339,8 +344,10 @@ void Stepper::encode_record(Digest state) {
   block = std::make_shared<Block>(std::move(open_));
   if (makes_checkpoint_) make_checkpoint(engine_->save(take_room(checkpoint_bytes_)), {});
   if (page_due(tick())) cut_page();
-  rooms.clear();
+  const bool took_room = makes_checkpoint_;
   open_record();
+  has_ordered_room_ &= !took_room && checkpoint_is_near();
+  if (!has_ordered_room_) rooms.clear();
 }
 
 void Stepper::make_checkpoint(Bytes state, std::vector<Digest> pages) {
@@ -381,11 +388,24 @@ void Stepper::cut_page() {
     make_checkpoint(engine_->save_unlearnt(take_room(checkpoint_bytes_)), std::exchange(swept_, {}));
 }
 
-std::vector<std::size_t> Stepper::upcoming_rooms() const {
+// A virtual machine may take 3 ms for each MB that it has not touched, and far longer beside busy compute
+// threads.
+bool Stepper::checkpoint_is_near() const {
+  constexpr std::size_t kBytesInBlock = 1 << 20;
+  constexpr std::size_t kMostBlocks = kChunkTicks / kBlockTicks / 2;
+  const Tick left =
+      (checkpoint_phase(module_, kChunkTicks) + kChunkTicks - open_.to() % kChunkTicks) % kChunkTicks;
+  return pages_ == 0 &&
+         std::cmp_less_equal(left / kBlockTicks, std::min(checkpoint_bytes_ / kBytesInBlock, kMostBlocks));
+}
+
+std::vector<std::size_t> Stepper::upcoming_rooms() {
+  if (has_ordered_room_) return {};
+  has_ordered_room_ = checkpoint_is_near();
   std::vector<std::size_t> sizes;
   const std::optional<std::size_t> due = page_due(open_.to());
   if (due) sizes.push_back(engine_->learnt().bytes({*due, pages_}));
-  if (makes_checkpoint_ || (due && (*due == 0 || *due + 1 == pages_)))
+  if (has_ordered_room_ || makes_checkpoint_ || (due && (*due == 0 || *due + 1 == pages_)))
     sizes.push_back(checkpoint_bytes_ + checkpoint_bytes_ / 8);
   return sizes;
 }

@@ -60,8 +60,9 @@ class Stepper {
 
   // Makes the open block end with a checkpoint, whether or not one is due. One in pages cannot be hurried.
   void add_checkpoint() { makes_checkpoint_ = pages_ == 0; }
-  // The memory that the open block will need at its end, for a state and for a page.
-  std::vector<std::size_t> upcoming_rooms() const;
+  // The memory to make ready now: for a state and a page at the open block's end, or for a large state that
+  // is due some blocks later.
+  std::vector<std::size_t> upcoming_rooms();
   std::vector<Bytes> rooms;  // those that have been made ready
 
   // What the last call gave.
@@ -90,6 +91,7 @@ class Stepper {
   void prepare_intake(Tick tick);
   void record();
   void encode_record(Digest state);
+  bool checkpoint_is_near() const;
   Bytes take_room(std::size_t bytes);
   std::optional<std::size_t> page_due(Tick tick) const;
   void cut_page();
@@ -136,6 +138,7 @@ class Stepper {
   RecordBlock record_;
   Block open_;
   bool makes_checkpoint_ = false;
+  bool has_ordered_room_ = false;  // for a checkpoint that is near
 };
 
 }  // namespace myelin
