@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "base/knob.h"
-
 namespace myelin::engine {
 
 void BandInput::add(const Bundle& bundle, std::span<const InputChannels::Origin> origins) {
@@ -100,8 +98,7 @@ void BandInput::prefetch_index() const {
 
 void BandInput::admit(Step first, std::uint32_t steps, Step ago) {
   constexpr std::size_t kSpikesWorthPrefetching = 128;
-  static const int index = knob("K_INDEX", 1);
-  if (index + leaves_cache_ > 1) prefetch_index();
+  if (leaves_cache_) prefetch_index();
   thread_local std::vector<Arrival> room;
   if (room.size() < feeds_.size() * steps) room.resize(feeds_.size() * steps);
   // With no branch on what they find, the searches overlap.

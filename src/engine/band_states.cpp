@@ -1,7 +1,5 @@
 #include "engine/band_states.h"
 
-#include "base/knob.h"
-
 namespace myelin::engine {
 namespace {
 
@@ -16,7 +14,6 @@ BandStates::BandStates(CellState& whole, const SlotLayout& layout, unsigned thre
     : whole_(whole), width_(layout.band_width()), first_band_(layout.own_bands().first) {
   if (threads == 1 || layout.module().steps == 1 || layout.own_bands().size() == 1 || layout.has_wide_bands())
     return;
-  if (knob("K_APART", 1) == 0) return;
   for (std::uint32_t band = first_band_; band < layout.own_bands().last; ++band) {
     const NeuronRange slots = layout.own_among(layout.slots_of_bands(band, band + 1));
     bands_.push_back({slots, CellState(whole, slots)});

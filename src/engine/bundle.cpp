@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/errors.h"
-#include "base/knob.h"
 #include "engine/narrowing.h"
 #include "engine/numerics.h"
 #include "engine/rules.h"
@@ -22,7 +21,7 @@ constexpr double kLeastSubrow = 1.5;       // below this, queuing is faster
 constexpr double kMostQueuedDegree = 256;  // above this, queues would take far more memory than the table
 constexpr double kMostParts = 32;
 // With fewer synapses in a subrow, a banded bundle's table would be too large, and they wait one by one.
-const double kLeastBandedSubrow = knob("K_SUBROW", 0.5);
+constexpr double kLeastBandedSubrow = 0.5;
 constexpr std::uint32_t kFewBands = 32;  // a table for so many is small, however few synapses it counts
 
 bool has_few_targets(const Bundle& bundle) { return bundle.sources.size() / 8 >= bundle.targets.size(); }

@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "base/errors.h"
-#include "base/knob.h"
 #include "engine/buffer.h"
 #include "model/wiring.h"
 
@@ -13,7 +12,7 @@ namespace {
 // Threads share finer steps by whole bands only, so a small module needs more of them.
 std::uint32_t bands_for_fine_steps(std::uint32_t slots) {
   // A node leaves a core free, so this shares out evenly on machines with 8, 16 and 32.
-  static const std::uint32_t kEnough = knob("K_BANDS", 28);
+  constexpr std::uint32_t kEnough = 28;
   constexpr std::uint32_t kNarrowest = 2048;
   if (slots < kEnough * kNarrowest) return std::bit_floor(std::max(slots / kNarrowest, 1U));
   return round_up((slots + kWidestBand - 1) / kWidestBand, kEnough);

@@ -3,11 +3,7 @@
 #include <immintrin.h>
 
 #include <algorithm>
-#include <cstdio>
-#include <string>
 #include <utility>
-
-#include "base/knob.h"
 
 namespace myelin {
 namespace {
@@ -45,7 +41,6 @@ Nanos Crew::end() {
   if (invited_ != 0) invited_ = 0;
   Nanos time = 0;
   for (const Seat& seat : seats_) time += seat.time;
-  t_first_ = true;
   const Nanos before = std::exchange(help_time_, time);
   return time - before - std::exchange(waited_, 0);
 }
@@ -66,40 +61,9 @@ void Crew::for_each(std::size_t count, const std::function<void(std::size_t)>& b
   if (helpers_ < wanted_) {
     if (const Nanos now = host_.now(); now - invited_at_ >= kBetweenInvitations) invite(now);
   }
-  static const char* const trace = std::getenv("K_TRACE");
-  const auto clock = [&] { return trace != nullptr ? host_.now() : 0; };
-  const Nanos t0 = clock();
-  left_to_helpers_ += shares - work(loop, 0, true);
-  const Nanos t1 = clock();
-  left_to_helpers_ -= work(loop, 0, false);
-  const Nanos t2 = clock();
+  left_to_helpers_ += shares;
+  for (const bool own : {true, false}) left_to_helpers_ -= work(loop, 0, own);
   await_helpers();
-  if (trace != nullptr) {
-    if (t_last_ != 0) (std::exchange(t_first_, false) ? t_between_ : t_serial_) += t0 - t_last_;
-    t_last_ = clock();
-    t_own_ += t1 - t0, t_steal_ += t2 - t1, t_wait_ += t_last_ - t2, t_present_ += helpers_;
-    t_all_.push_back(t_last_ - t0);
-    static const int n = knob("K_LOOPS", 5000);
-    if (++t_loops_ % n == 0) {
-      std::ranges::sort(t_all_);
-      t_seats_.resize(seats_.size());
-      std::vector<Nanos> each;
-      for (unsigned s = 1; s <= wanted_; ++s)
-        each.push_back(seats_[s].time - std::exchange(t_seats_[s], seats_[s].time));
-      std::ranges::sort(each);
-      if (FILE* out = std::fopen(trace, "a")) {
-        const double u = 1e-3 / n;
-        std::fprintf(out, "tk%.1f se%.1f ow%.1f st%.1f wa%.1f h%.1f r%.0f/%.0f/%.0f s%.0f/%.0f/%.0f\n",
-                     t_between_ * u, t_serial_ * u, t_own_ * u, t_steal_ * u, t_wait_ * u,
-                     1.0 * t_present_ / n, t_all_[n / 10] * 1e-3, t_all_[n / 2] * 1e-3,
-                     t_all_[n * 99 / 100] * 1e-3, each.front() * u, each[each.size() / 2] * u,
-                     each.back() * u);
-        std::fclose(out);
-      }
-      t_all_.clear();
-      t_between_ = t_serial_ = t_own_ = t_steal_ = t_wait_ = t_present_ = 0;
-    }
-  }
   if (!failed_) return;
   failed_ = false;
   std::rethrow_exception(std::exchange(failure_, nullptr));

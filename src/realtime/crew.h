@@ -76,10 +76,6 @@ class Crew final : public Parallel {
   Nanos invited_at_ = 0;
   Nanos waited_ = 0;
   Nanos help_time_ = 0;  // up to the last end()
-  Nanos t_serial_ = 0, t_own_ = 0, t_steal_ = 0, t_wait_ = 0, t_last_ = 0, t_loops_ = 0, t_between_ = 0,
-        t_present_ = 0;
-  std::vector<Nanos> t_all_, t_seats_;
-  bool t_first_ = false;
 };
 
 }  // namespace myelin
