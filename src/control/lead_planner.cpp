@@ -21,8 +21,6 @@ constexpr Nanos kLongestBurst = 2 * kSecond;
 constexpr Nanos kShortestStay = kSecond / 2;
 // Without a burst, a node must have had too much to do for so long.
 constexpr Nanos kLasting = 250 * kMillisecond;
-// For a new leader to get a checkpoint and catch up.
-constexpr Nanos kTimeToJoinIn = 400 * kMillisecond;
 // A node that is so much slower shares its cores with other work. It then also waits for them between tasks,
 // which its costs do not show.
 constexpr double kSharesItsCores = 1.7;
@@ -30,13 +28,25 @@ constexpr double kWaitsForCores = 2;
 // A node that does not answer counts as so many times slower.
 constexpr double kSilentSlowdown = 1000;
 
+// For a new leader to get the module's state and catch up.
+Nanos time_to_join_in(const Blueprint& run, ModuleId module) {
+  constexpr Nanos kForANeuron = 3 * kMicrosecond;
+  return 300 * kMillisecond + kForANeuron * run.model.part(module).neurons.size();
+}
+
 }  // namespace
 
-// A node's reports may only be stuck behind a burst's blocks. It is still at work if a twin follows it.
+// A node's reports may only be stuck behind a burst's blocks, so it then gets longer to answer. It is still
+// at work if a twin follows it.
 void LeadPlanner::find_answering() {
-  answering_.clear();
-  for (NodeId node = 0; node < context_.run->nodes.size(); ++node)
-    answering_.push_back(detector_.up(node) && !detector_.overdue(node));
+  std::vector<bool> before = std::exchange(answering_, {});
+  before.resize(context_.run->nodes.size());
+  const bool wires_are_full = bursts_ && context_.now > pressed_since_ + kSuspicionTime;
+  for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
+    const bool is_in_doubt =
+        !wires_are_full || !before[node] || detector_.suspected(node) || detector_.missed(node);
+    answering_.push_back(detector_.up(node) && !(detector_.overdue(node) && is_in_doubt));
+  }
   for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
     if (std::ranges::any_of(context_.placement.extras(module), &Holder::computes)) continue;
     for (const NodeId node : context_.placement.staying(module)) {
@@ -83,8 +93,8 @@ void LeadPlanner::measure_module(ModuleId module, Costs& costs) const {
 
   NodeId& leader = costs.leaders[module];
   const CopyStatus* meant = at_work(module, leader);
-  const bool is_joining_in =
-      context_.placement.leaders.contains(module) && context_.now < planned_at_ + kTimeToJoinIn;
+  const bool is_joining_in = context_.placement.leaders.contains(module) &&
+                             context_.now < planned_at_ + time_to_join_in(*context_.run, module);
   costs.awaits_leader |= is_joining_in && (meant == nullptr || meant->follows);
   if (meant == nullptr || !meant->follows || is_joining_in) return;
   costs.overtaken[leader] = true;
