@@ -1,8 +1,9 @@
 """A long run keeps snapshots unasked, and a fork from anywhere recomputes only the ticks since one."""
 
+import myelin
 import pytest
 from commands import QUICK, WHOLE
-from small_models import paged_learner, ring
+from small_models import paged_learner, ring, sensor
 
 TICKS = 260_000  # even the smallest model has a snapshot by then
 
@@ -21,6 +22,19 @@ def test_a_late_fork_needs_no_scratch_run(cli, model):
     assert cli.digest("fork") == cli("digest", "run", "--to", at + 1000).stdout
     assert cli.report("fork")["spikes"] == cli.export("fork", "spikes").count("\n") - 1
     cli("verify", "fork", "--rebuild")
+
+
+def test_a_late_fork_finds_its_samples(cli):
+    cli.write(ring(2, 32) + sensor("s", "m0", channels=2))
+    command = cli.start("run", "model.toml", "--out", "run", "--ticks", TICKS, "--pace", "lockstep")
+    cli.wait_for_saved("run", 0)
+    with myelin.connect("run") as run:
+        for index in range(TICKS // 5000):
+            run.step(5000, {"s": [index % 7 / 20, 0.1]})
+    command.wait()
+    said = cli("fork", "run", "--at", TICKS - 9001, "--ticks", TICKS - 9001, "--out", "fork", *QUICK).stderr
+    assert "would spare that" not in said
+    assert cli.digest("fork") == cli("digest", "run", "--to", TICKS - 9001).stdout
 
 
 def test_they_can_be_declined_and_are_not_gathered(cli):

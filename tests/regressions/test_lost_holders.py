@@ -1,5 +1,6 @@
 """Both holders of a module are lost, and the command recomputes it from the input log."""
 
+import ctypes
 import shutil
 
 import myelin
@@ -103,12 +104,12 @@ def test_the_record_of_a_finished_fork_is_recomputed_without_its_parent(cli):
     assert cli.digest("run") == digest
 
 
-def local_run_without_holders(cli, model):
+def local_run_without_holders(cli, model, modules="0"):
     cli("run", cli.write(model), "--out", "run", "--ticks", 5000, "--nodes", 5, *QUICK)
     digest = cli.digest("run")
-    for record in list(cli.folder.glob("run/nodes/*/*/record/0")):
+    for record in list(cli.folder.glob(f"run/nodes/*/*/record/{modules}")):
         shutil.rmtree(record)
-        shutil.rmtree(record.parents[1] / "module-log")
+        shutil.rmtree(record.parents[1] / "module-log", ignore_errors=True)
     return digest
 
 
@@ -118,3 +119,21 @@ def test_a_local_run_is_recomputed_and_extended(cli):
     assert cli("digest", "run", "--to", 5000).stdout == digest
     cli("verify", "run", "--rebuild")
     assert_as_if_nothing_was_lost(cli)
+
+
+def change_seed(setup, old, new):
+    """In the file's only record, whose hash is set to match. See docs/formats.md."""
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    xxh3.restype = ctypes.c_uint64
+    file = setup.read_bytes()
+    record = file[32:].replace(old.to_bytes(4, "big"), new.to_bytes(4, "big"))
+    setup.write_bytes(file[:24] + xxh3(record, ctypes.c_size_t(len(record))).to_bytes(8, "little") + record)
+
+
+def test_ticks_that_differ_from_the_saved_digests_are_not_stored(cli):
+    local_run_without_holders(cli, ring(2, 32).replace("seed = 1", "seed = 305419896"), "[01]")
+    for setup in [*cli.folder.glob("run/setup*"), *cli.folder.glob("run/nodes/*/*/setup")]:
+        change_seed(setup, 305419896, 305419897)
+    cli.start("resume", "run", "--ticks", 6000).wait_for("differs from its saved digests")
+    assert not any(cli.folder.glob("run/nodes/*/*/record/0/*/*"))
+    assert not any(cli.folder.glob("run/nodes/*/*/module-log/kept-*"))
