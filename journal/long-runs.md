@@ -41,10 +41,26 @@ With `syncfs` first it took 3.3 s, since that waits for everybody's data. Eight 
 The repair now fetches the small chunks that fit in one part together, and they share their syncs. That took it from 270 files a second to 500, a tenth of what the disk can do.
 The next limit seems to be the 1,024 transfers of an order, with a review between two orders. Larger orders have not been tried. Large chunks were not timed. [Both came later](bounded-memory.md#speed).
 
-## Snapshots by default: not built
+## Snapshots by default
 
-A fork at the end of `rover` takes 9.4 s. Elsewhere it recomputes from the last snapshot that was asked for. The design for 15 s anywhere:
+A fork at the end of `rover` took 9.4 s. Elsewhere it replayed the run in a scratch run, and with a snapshot it still copied the record twice.
 
-1. Keep a snapshot at each multiple of a period, which the planner sets to 8 s of computing. Name them by tick, since an extended run has no list.
-2. When they exceed a tenth of the smallest disk, the leader logs a doubled period, and holders drop the odd ones. It has to be logged, or the repair would bring them back.
-3. Copying the parent's record then dominates. A node that has both runs could link the chunks, once their salt no longer has the run's id.
+| option | verdict |
+|---|---|
+| A period that the leader doubles when the disk fills, after which holders drop every other snapshot | It suits any length, but the repair, `verify` and kept pages all go by a fixed list |
+| A list that is fixed at the launch, from the free disk and an upper estimate of the size | Chosen. Nothing is ever deleted. Gaps grow after an hour, so that a run without an end does not spread them thin |
+
+A snapshot that is asked for makes every module take a checkpoint in the same tick. In a paced run a default one does not: it keeps the module's own last checkpoint, and up to 4,352 ticks of blocks.
+The fork command now recomputes the ticks after the snapshot itself, so there is no scratch run.
+
+The model of `benchmarks/long_run.py`, with 3.6 million ticks in 1.7 GB, had 18 MB of snapshots. A fork at tick 3,590,001 took 8.3, 8.4 and 8.8 s on four cores of its own, and 22 s among other work.
+Nearly all of it is copying the record. So a large brain misses 15 s by far: an hour of the full `lab` is over 100 GB. That needs chunks which two runs share, and their salt has the run's id.
+
+Two more changes gave 8.9, 7.4 and 8.9 s together, and were dropped: finding the samples by a search of the log, and encoding the ledger only after the last chunk.
+
+| paced, four regions of 20,000 neurons, 45 s, side by side on four cores each | with two default snapshots | without |
+|---|---|---|
+| processor seconds | 59.7, 50.5, 52.2 | 58.5, 52.6, 53.1 |
+| late ticks | 149, 2,603, 814 | 284, 2,782, 337 |
+
+That machine was too noisy to show a small effect on late ticks, and no full-size run was compared.
