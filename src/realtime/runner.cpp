@@ -163,13 +163,20 @@ void Runner::absorb_page() {
 
 void Runner::load() {
   spdlog::debug("module {} loads its checkpoint of tick {}", module_, orders_.checkpoint->tick);
+  // Until the clock starts there is time to touch memory, which would otherwise slow the first 600 ticks.
+  const bool has_time = context_.run->options.paced && view_.phase == Phase::kPreparing;
+  const auto stock = std::make_shared<Track::Stock>();
   submit((has_twin() ? kMaxTick : 0) + orders_.checkpoint->tick,
-         [checkpoint = orders_.checkpoint, recent = std::exchange(orders_.recent, {})](Stepper& stepper,
-                                                                                       Parallel& parallel) {
+         [has_time, stock, checkpoint = orders_.checkpoint, recent = std::exchange(orders_.recent, {})](
+             Stepper& stepper, Parallel& parallel) {
            stepper.load(*checkpoint, parallel);
            stepper.recall(recent);
+           if (has_time) *stock = Track::stock_for(stepper.projecting_neurons());
          },
-         [this] { start_pipeline(); });
+         [this, stock] {
+           start_pipeline();
+           context_.projected[module_].take(std::move(*stock));
+         });
   orders_.checkpoint.reset();
 }
 

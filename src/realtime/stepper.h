@@ -23,6 +23,8 @@ class Stepper {
   Tick tick() const { return engine_->tick(); }
 
   double share() const { return share_; }
+  // From the first that sends to the last.
+  NeuronId projecting_neurons() const { return projecting_.size() / run_->model.module_of(module_).steps; }
   // The synaptic events of each tick of the open block.
   std::span<const std::uint64_t> events() const { return open_.synaptic_events; }
   Engine& engine() { return *engine_; }

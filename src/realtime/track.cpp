@@ -1,6 +1,11 @@
 #include "realtime/track.h"
 
 namespace myelin {
+namespace {
+
+constexpr std::size_t kStockedSegment = 64 << 10;
+
+}  // namespace
 
 void Track::Store::push(Values kept) {
   const Tick tick = to;
@@ -18,6 +23,20 @@ void Track::reset(Tick from) {
   close();
   end_at(from, 0);
   from_ = from;
+}
+
+Track::Stock Track::stock_for(NeuronId senders) {
+  constexpr NeuronId kLeastSenders = 250'000;
+  constexpr std::size_t kSpikesOfEach = 7;  // at 10 Hz
+  Stock stock(senders < kLeastSenders ? 0 : senders * kSpikesOfEach / kStockedSegment);
+  for (auto& values : stock) values = std::make_unique<std::uint32_t[]>(kStockedSegment);
+  return stock;
+}
+
+void Track::take(Stock stock) {
+  if (stock.empty()) return;
+  if (store_.latest() == nullptr) renew_store();
+  store_.latest()->stock = std::move(stock);
 }
 
 void Track::end_at(Tick end, Tick quiet_ticks) {
@@ -39,6 +58,7 @@ void Track::renew_store() {
     for (Tick tick = from(); tick < full->to; ++tick) fresh->push(full->at(tick));
     // Without the rest of the last, so that those of a burst are freed even if few values follow.
     fresh->segments = std::move(full->segments);
+    fresh->stock = std::move(full->stock);
   }
   store_.publish(std::move(fresh));
 }
@@ -58,11 +78,16 @@ void Track::add_segment(std::size_t tick_size) {
   if (!store_.is_being_read()) {
     const auto wanted = std::ranges::upper_bound(segments, from(), {}, &Segment::to);
     const auto suits = [&](const Segment& old) {
-      return old.capacity >= tick_size + spare / 4 && old.capacity <= tick_size + 4 * spare;
+      return old.capacity >= tick_size + spare / kTicksInSegment && old.capacity <= tick_size + 4 * spare;
     };
     if (const auto old = std::find_if(segments.begin(), wanted, suits); old != wanted)
       next = {std::move(old->values), old->capacity};
+    if (wanted != segments.begin()) latest.stock.clear();
     segments.erase(segments.begin(), wanted);
+  }
+  if (!latest.stock.empty() && tick_size <= kStockedSegment) {
+    next = {std::move(latest.stock.back()), kStockedSegment};
+    latest.stock.pop_back();
   }
   if (!next.values) next.values = std::make_unique_for_overwrite<std::uint32_t[]>(next.capacity);
   latest.unused = {next.values.get(), next.capacity};

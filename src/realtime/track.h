@@ -33,6 +33,11 @@ class alignas(64) Track {
   // The rest is for the writer. A new or closed track has no place in time until it is reset.
   void reset(Tick from);
   void close();
+  // Touched memory for its first ticks, if so many neurons send. Making it takes long, and any thread may.
+  using Stock = std::vector<std::unique_ptr<std::uint32_t[]>>;
+  static Stock stock_for(NeuronId senders);
+  // After reset(). What is left once it begins to reuse its memory is freed.
+  void take(Stock stock);
   void push(Values values);
   // Adds empty ticks up to `end`.
   void pad_to(Tick end);
@@ -69,6 +74,7 @@ class alignas(64) Track {
     std::vector<Values> ticks;
     std::span<std::uint32_t> unused;  // of the last segment
     std::vector<Segment> segments;
+    Stock stock;
   };
 
   // The newest ticks, if they are empty, are in no store. So a null message touches one line of memory.

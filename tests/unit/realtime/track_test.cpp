@@ -60,6 +60,24 @@ TEST(Track, NeverMovesTheValuesThatItKeeps) {
   }
 }
 
+TEST(Track, FillsItsStockFirst) {
+  Track::Stock stock = Track::stock_for(300'000);
+  ASSERT_FALSE(stock.empty());
+  const std::uint32_t* const first = stock.back().get();
+  Track track;
+  track.reset(1);
+  track.take(std::move(stock));
+  track.push(values_of(1));
+  bool is_there = false;
+  track.read(1, 2, [&](Track::Values values) { return is_there = values.data() == first; });
+  EXPECT_TRUE(is_there);
+  while (track.to() < 3000) {
+    track.push(values_of(track.to()));
+    track.drop_before(track.to() - 600);
+    ASSERT_EQ(read_and_check(track, track.from(), track.from() + 1), 1);
+  }
+}
+
 TEST(Track, AReaderThatStallsHoldsNobodyUpAndStillReadsWhatItBegan) {
   Track track;
   track.reset(0);
