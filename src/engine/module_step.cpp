@@ -7,7 +7,6 @@
 // Several steps are taken in *rounds*. A round is as many steps as no spike of it can act in, so slices go
 // through it without meeting. Whatever must be done between steps for the whole module makes it one step.
 #include "base/errors.h"
-#include "base/knob.h"
 #include "engine/cell_kernels.h"
 #include "engine/module_engine.h"
 #include "engine/numerics.h"
@@ -223,8 +222,7 @@ void ModuleEngine::advance(Tick tick, Slice& slice, NeuronRange together, Worksp
 
 void ModuleEngine::advance_round(Slice& slice) {
   const FloatMode mode;
-  static const int far = knob("K_FAR", 1);
-  const StatePrefetch::Nearby nearby(far == 0 || !layout_.has_wide_bands());
+  const StatePrefetch::Nearby nearby(!layout_.has_wide_bands());
   const Tick tick = tick_;
   Harvest& harvest = slice.harvests[tick % 2];
   if (step_ == 0) {
@@ -242,10 +240,7 @@ void ModuleEngine::advance_round(Slice& slice) {
       for (std::uint32_t slot = slots.first; slot < slots.last; slot = band_at(slice, slot).last) {
         const NeuronRange band = band_at(slice, slot);
         if (within == step_) slice.input->admit(band, step, round_);
-        Upcoming upcoming = state_of(within == step_ ? band
-                                     : far == 2 && layout_.has_wide_bands()
-                                         ? layout_.own_among(layout_.rest_of_band(band.last))
-                                         : NeuronRange{band.first, band.first});
+        Upcoming upcoming = state_of(within == step_ ? band : NeuronRange{band.first, band.first});
         harvest.events +=
             slice.input->deliver(band, step, workspace.delivery, upcoming, band_states_.at(band.first));
         advance_band(step, slice, band, workspace, fired);
