@@ -48,9 +48,7 @@ class Stepper {
   void close_block();
   // Or the same in two halves, if it ends with no state to save. Ticks may be opened and advanced between
   // them and during the second, which encodes the spikes, but none may be closed.
-  bool may_encode_later() const {
-    return !makes_checkpoint_ && !page_due(tick()) && !saves_stubs(run_->options);
-  }
+  bool may_encode_later() const { return !makes_checkpoint_ && !page_due(tick()); }
   void end_block();
   void encode_block();
   // In lock-step: gives what the open block has so far, which stays open.
