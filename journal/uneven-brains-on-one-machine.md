@@ -51,3 +51,9 @@ The engine alone, with the variants sharing one core of a Zen 5 and AVX2:
 
 - That several ticks in a row would be much cheaper. They are 5 to 10% so. It is the same core that counts.
 - That this machine could time whole runs. Other programs held single threads for 4 ms, and then all nodes stood still.
+
+## Target
+
+| Target | Figure | Two designs |
+|---|---|---|
+| 0.7 of the time of 0.2.0 | **missed**: with the new kernels alone, 0.92 (`mammal`), 0.83 (`cerebellar`) and 0.86 (`sleep`) | one departure: 0.91, 0.79, 0.88. Threads that keep their modules: 0.93, 0.79, 0.84 |
