@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import time
 from pathlib import Path
@@ -114,6 +115,13 @@ def is_named(cli, index):
     return f"node n{index}: its disk does not answer" in cli.status("run")["degraded"]
 
 
+def expect_to_be_named(cli, index):
+    """At once, unless the node has also been silent. That replaces it before its disk counts as hung."""
+    if not is_named(cli, index):
+        assert re.search(f"n{index} failed: (silent|it hears no leader)", cli.export("run", "events"))
+        assert within(60, lambda: is_named(cli, index))
+
+
 @pytest.mark.parametrize("copies", [1, 2])
 def test_a_hung_disk_in_an_unpaced_run_is_replaced_and_named_until_it_answers(cli, copies):
     lab = Lab(cli, 4).start()
@@ -123,9 +131,10 @@ def test_a_hung_disk_in_an_unpaced_run_is_replaced_and_named_until_it_answers(cl
     fault = hang_disk(lab, hung)
 
     expect_saving_to_go_on(cli)
-    assert is_named(cli, hung)
+    expect_to_be_named(cli, hung)
     fault.signal(signal.SIGKILL)
     wait_until(lambda: f"n{hung} is back" in cli.export("run", "events"), "the node is back")
+    wait_until(lambda: not is_named(cli, hung), "it is named no more")
 
 
 def test_a_robot_steps_on_when_the_leaders_disk_hangs_and_another_member_then_dies(cli):
@@ -239,7 +248,7 @@ def test_a_hung_disk_is_replaced_in_a_paced_run_that_is_late(cli):
     saved = saved_if_any(cli, "run")
     with promise():
         assert within(90, lambda: saved_if_any(cli, "run") > saved + 64)
-        assert is_named(cli, 1)
+        expect_to_be_named(cli, 1)
 
 
 @pytest.mark.parametrize("node", range(3))
