@@ -261,6 +261,10 @@ void bind_connection(py::module_& module) {
       .def("wait_until_running", wait_until_running)
       .def("send", send)
       .def("offer", offer)
+      .def("unaccepted_for",
+           [](const OpenConnection& link, const std::string& sensor) {
+             return to_seconds(link.get()->unaccepted_for(sensor));
+           })
       .def("actuator_lookup",
            [](const OpenConnection& link, const std::string& name) {
              return OpenLookup(link.get()->actuator_lookup(name));

@@ -197,6 +197,10 @@ class Connection:
         """
         self._links.for_input().offer(sensor, _arrays.sample(self._sensors.get(sensor), values))
 
+    def unaccepted_for(self, sensor: str) -> float:
+        """Seconds that this sensor's offers have gone without one being accepted: 0 once the newest is."""
+        return self._links.newest().unaccepted_for(sensor)
+
     def set(self, group: Group, tick: float, *, neurons: ArrayLike | None = None, **params: Any) -> Receipt:
         """Changes parameters, variables or `spike_ticks`, from `tick` plus the module's delay on.
 

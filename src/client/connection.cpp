@@ -301,6 +301,12 @@ void Connection::offer(const std::string& sensor, std::vector<float> values) {
   });
 }
 
+Nanos Connection::unaccepted_for(const std::string& sensor) {
+  const std::uint32_t index = index_by_name(setup().model.sensors, "sensor", sensor);
+  return session_of(index)->look(
+      [&](Client&, Nanos now) { return newest_[index] ? newest_[index]->unaccepted_for(now) : 0; });
+}
+
 Receipt Connection::send_unchecked(const std::string& sensor, Tick tick, std::vector<float> values) {
   return submit(index_by_name(setup().model.sensors, "sensor", sensor), {tick, std::move(values)},
                 Route::kDirect);

@@ -105,6 +105,8 @@ class Connection {
   // A sample for the present moment of a paced run. Of those that are offered during a tick, the newest is
   // sent. It never blocks, and throws as send() does.
   void offer(const std::string& sensor, std::vector<float> values);
+  // How long that sensor's offers have gone without one being accepted. It is 0 once the newest is.
+  Nanos unaccepted_for(const std::string& sensor);
   // Leaves every check to the input log, and so every error to the receipt.
   Receipt send_unchecked(const std::string& sensor, Tick tick, std::vector<float> values);
   // Logs a change that acts from `tick` plus its module's delay on. Like send(), it never blocks and throws

@@ -17,6 +17,7 @@ void NewestSample::replace(std::vector<float> values, Client& client, Nanos now)
   ++version_;
   refusals_ = 0;
   refused_ = false;
+  unaccepted_since_ = std::min(unaccepted_since_, now);
   waiting_since_ = std::min(waiting_since_, now);
 }
 
@@ -56,9 +57,11 @@ Nanos NewestSample::send_if_due(Client& client, Nanos now) {
   last_sent_ = tick;
   // A value that holds is still true after it was late, and the next may be long in coming.
   const bool holds = cluster.setup().model.sensors[sensor_].holds();
-  const auto answered = [this, holds, version = version_](const std::optional<msg::Answer>& answer) {
+  const auto answered = [this, holds, now, version = version_](const std::optional<msg::Answer>& answer) {
     if (answer) done_(answer);
     const bool accepted = answer && answer->outcome == msg::Answer::Outcome::kAccepted;
+    // Any newer offer came after this one left.
+    if (accepted) unaccepted_since_ = version == version_ ? kNever : std::max(unaccepted_since_, now);
     if (!accepted && holds && version == version_) refused_ = ++refusals_ < RefusalWatch::kRefusalsInARow;
   };
   client.offer_live(sensor_, {Sample{tick, values_}}, answered);

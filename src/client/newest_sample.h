@@ -15,6 +15,8 @@ class NewestSample {
   // Follows each poll of the client. Returns when it wants to be called again.
   Nanos poll(Client& client, Nanos now);
   bool waiting() const { return waiting_since_ != kNever || refused_; }
+  // As in Connection.
+  Nanos unaccepted_for(Nanos now) const { return now - std::min(now, unaccepted_since_); }
 
  private:
   Nanos send_if_due(Client& client, Nanos now);
@@ -27,6 +29,7 @@ class NewestSample {
   std::int64_t refusals_ = 0;  // likewise
   bool refused_ = false;       // since the last poll
   Nanos waiting_since_ = kNever;
+  Nanos unaccepted_since_ = kNever;
   std::uint64_t clock_ = 0;
   Tick last_sent_ = -1;  // under that clock
 };

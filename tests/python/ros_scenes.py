@@ -15,6 +15,7 @@ import rclpy
 import tomli_w
 from geometry_msgs.msg import Twist, TwistStamped
 from harness import REPOSITORY, wait_until
+from myelin.ros.node import Bridge
 from rclpy.qos import DurabilityPolicy, QoSProfile, qos_profile_sensor_data
 from sensor_msgs.msg import JointState, LaserScan
 from std_msgs.msg import Float32MultiArray, Float64MultiArray, Int32MultiArray, String
@@ -73,10 +74,11 @@ class WheeledRobot(Robot):
             lambda: self.state() == "running" and any(c.linear.x > 0 for c in self.commands), "it drives"
         )
 
+    def is_stopped(self, *states):
+        return self.state() in states and self.commands[-3:] == [Twist()] * 3
+
     def stops(self, *states):
-        self.wait_until(
-            lambda: self.state() in states and self.commands[-3:] == [Twist()] * 3, f"it is {states}"
-        )
+        self.wait_until(lambda: self.is_stopped(*states), f"it is {states}")
 
 
 def brain():
@@ -130,6 +132,26 @@ def the_robot_stops_whenever_the_loop_is_open():
         assert robot.bridge.wait() == 0
 
 
+def the_robot_stops_while_its_samples_are_refused():
+    robot = WheeledRobot()
+    with start() as job, job.connect() as run:
+        robot.scan()
+        robot.drives()
+        taken = 0
+
+        def refused():
+            """Another sender takes each tick first."""
+            nonlocal taken
+            present = run.tick()
+            for tick in range(max(taken, present), taken := max(taken, present + 1000)):
+                run.send("range", tick, np.zeros(32))
+            return robot.is_stopped("unaccepted /scan")
+
+        robot.wait_until(refused, "it stops")
+        robot.drives()
+        job.stop()
+
+
 def the_robot_stops_when_the_node_is_ended():
     robot = WheeledRobot()
     with start() as job:
@@ -156,6 +178,25 @@ def the_robot_stops_when_the_run_crashes():
     command.kill()
     robot.stops("ended")
     assert robot.bridge.wait() == 1
+
+
+def a_halt_is_not_called_an_end():
+    class Halting:
+        """A run that loses its clock just after it has told the time."""
+
+        times = iter([-9.0])
+
+        def time_until(self, _tick):
+            return next(self.times, None)
+
+        def tick(self):
+            return 5000
+
+        def ended(self):
+            return False
+
+    bridge = Bridge(Halting(), [], [])
+    assert [bridge._follow_clock() and bridge._state() for _ in range(2)] == ["running", "halted"]
 
 
 def joints_twists_and_arrays_go_both_ways():

@@ -8,16 +8,7 @@ import pytest
 from harness import REPOSITORY
 
 
-@pytest.mark.parametrize(
-    "scene",
-    [
-        "the_robot_stops_whenever_the_loop_is_open",
-        "the_robot_stops_when_the_node_is_ended",
-        "the_robot_stops_when_the_run_crashes",
-        "joints_twists_and_arrays_go_both_ways",
-    ],
-)
-def test_with_ros(cli, monkeypatch, scene):
+def play(scene, monkeypatch):
     if not (REPOSITORY / ".venv-ros").exists():
         pytest.skip("`make ros` has not been run")
     if subprocess.run(["unshare", "-rn", "true"], capture_output=True).returncode != 0:
@@ -25,8 +16,26 @@ def test_with_ros(cli, monkeypatch, scene):
     monkeypatch.setenv("PYTHONPATH", str(REPOSITORY / "tests" / "system"), prepend=os.pathsep)
     scenes = REPOSITORY / "tests" / "python" / "ros_scenes.py"
     subprocess.run([REPOSITORY / "benchmarks" / "isolated_ros.sh", scenes, scene], check=True)
+
+
+@pytest.mark.parametrize(
+    "scene",
+    [
+        "the_robot_stops_whenever_the_loop_is_open",
+        "the_robot_stops_while_its_samples_are_refused",
+        "the_robot_stops_when_the_node_is_ended",
+        "the_robot_stops_when_the_run_crashes",
+        "joints_twists_and_arrays_go_both_ways",
+    ],
+)
+def test_with_ros(cli, monkeypatch, scene):
+    play(scene, monkeypatch)
     cli("replay", "run", "--out", "again", "--threads", 1)
     assert cli.digest("again") == cli.digest("run")
+
+
+def test_a_halt_is_not_called_an_end(monkeypatch):
+    play("a_halt_is_not_called_an_end", monkeypatch)
 
 
 def test_without_ros_it_says_what_to_do():

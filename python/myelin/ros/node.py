@@ -60,8 +60,14 @@ class _Subscriber:
     def is_quiet(self) -> bool:
         return time.monotonic() - self._heard > self.spec.timeout_s
 
+    def is_unaccepted(self) -> bool:
+        return self._run.unaccepted_for(self.spec.name) > self.spec.timeout_s
+
     def fill_silence(self) -> None:
-        if self.spec.quiet_sample is not None and self._owes_quiet_sample and self.is_quiet():
+        if self.spec.quiet_sample is None or not self.is_quiet():
+            return
+        # The client gives up on a sample that keeps being late, and the last message would hold for good.
+        if self._owes_quiet_sample or self.is_unaccepted():
             self._owes_quiet_sample = False
             self._run.offer(self.spec.name, self.spec.quiet_sample)
 
@@ -194,12 +200,19 @@ class Bridge:
         while (left := until - time.monotonic()) > 0:
             self._executor.spin_once(max(left - awake_s, 0))
 
+    def _clock_tick(self) -> int | None:
+        """Unlike the connection's tick(), it goes on while the last ticks are saved."""
+        until_origin = self._run.time_until(0)
+        return None if until_origin is None else math.floor(-1000 * until_origin)
+
     def _follow_clock(self) -> bool:
         """Publishes the next commands when they are due. False once the run has ended."""
-        if (until_origin := self._run.time_until(0)) is None:
+        if (tick := self._clock_tick()) is None:
             return self._await_clock()
-        tick = math.floor(-1000 * until_origin)  # unlike tick(), it goes on while the last ticks are saved
-        self._clock_state = "ended" if tick > self._run.tick() + _LOOK_PERIOD_TICKS else "running"
+        past_end = self._run.tick() + _LOOK_PERIOD_TICKS
+        # It looks again, since a halt between those two calls sets tick() back.
+        has_ended = tick > past_end and (self._clock_tick() or 0) > past_end
+        self._clock_state = "ended" if has_ended else "running"
         if self._turn > tick + 1:  # an outage has set the clock back
             self._turn = tick
         turns = [each.turn_after(self._turn) for each in self._publishers]
@@ -232,8 +245,12 @@ class Bridge:
             return "waiting"
         if any(publisher.is_late() for publisher in self._publishers):
             return "late"
-        quiet = [each.spec.topic for each in self._subscribers if each.spec.stops_robot and each.is_quiet()]
-        return " ".join(["quiet", *quiet]) if quiet else "running"
+        needed = [each for each in self._subscribers if each.spec.stops_robot]
+        if quiet := [each.spec.topic for each in needed if each.is_quiet()]:
+            return " ".join(["quiet", *quiet])
+        if unaccepted := [each.spec.topic for each in needed if each.is_unaccepted()]:
+            return " ".join(["unaccepted", *unaccepted])
+        return "running"
 
     def _watch(self) -> None:
         with self._publishing:

@@ -69,6 +69,23 @@ TEST_F(Offering, ALateOneGoesAgainUnlessANewerHasCome) {
   EXPECT_THAT(sent(), ElementsAre(Pair(0, 1), Pair(1, 1), Pair(2, 2)));
 }
 
+TEST_F(Offering, OnlyAnAcceptedSampleEndsTheWait) {
+  const auto accept = [&](Tick tick, float value) {
+    from(kLeader, msg::Answers{0, {{tick, msg::Answer::Outcome::kAccepted, fingerprint({value})}}});
+    return newest.unaccepted_for(host.time);
+  };
+  EXPECT_EQ(newest.unaccepted_for(host.time), 0);
+  for (const float value : {1.0F, 2.0F, 3.0F, 4.0F}) {
+    offer(value);
+    wait(kTickLength);
+  }
+  refuse(0, 1);
+  EXPECT_EQ(newest.unaccepted_for(host.time), 4 * kTickLength);
+  EXPECT_EQ(accept(1, 2), 2 * kTickLength);
+  EXPECT_EQ(accept(3, 4), 0);
+  EXPECT_EQ(accept(2, 3), 0);
+}
+
 TEST_F(Offering, ANewClockGetsOnlyTheNewest) {
   for (const float value : {1.0F, 2.0F}) {
     offer(value);
