@@ -225,8 +225,10 @@ void Checker::judge_state(ModuleId module) {
   lacks_state_ |= have.empty();
   const std::string reason =
       stalled_.empty() ? "missing or damaged on " + names(lacking(module, have)) : beside_stalled_disks(have);
-  result_.problems.push_back(fmt::format("module {}, state at tick {}: {}", setup_.model.part_name(module),
-                                         result_.progress.saved, reason));
+  const char* advice =
+      have.empty() && stalled_.empty() ? "; `myelin resume` recomputes it from the input log" : "";
+  result_.problems.push_back(fmt::format("module {}, state at tick {}: {}{}", setup_.model.part_name(module),
+                                         result_.progress.saved, reason, advice));
 }
 
 std::string Checker::exposure() const {

@@ -156,7 +156,7 @@ void Supervisor::claim_nodes() {
 void Supervisor::follow() {
   while (!interrupted()) {
     // A resumed run's clients would see the old run's end, and leave.
-    const bool with_clients = mode_ == Mode::kFound || under_way_;
+    const bool with_clients = mode_ == Mode::kFound || (under_way_ && !last_.progress.over());
     for (const std::string& news : processes_.tend(last_.progress.saved, with_clients)) {
       line_.note(news);
     }
