@@ -18,11 +18,15 @@ void put(Files& files, RunId run, const PutChunk& chunk) {
   MYELIN_WELL_FORMED(!items.empty() && first + items.size() <= items_per_chunk(stream));
   if (items.size() == items_per_chunk(stream)) return write_chunk(files, run, stream, start, items);
   const std::string path = layout::chunk(run, stream, start);
-  if (first == 0) files.remove(path);
-  append_to_chunk(files, run, stream, start, first, items);
-  files.sync(path);
-  if (first + items.size() == items_per_chunk(stream) && !check_chunk(files, path, run, stream, start))
-    throw DiskError(path + " has not been written whole");
+  // The node may be serving the run, and may have a good copy already.
+  const std::string partial =
+      fmt::format("{}/{}{}-portions", path.substr(0, path.rfind('/')), kTemporaryPrefix, start);
+  if (first == 0) files.remove(partial);
+  append_to_chunk(files, partial, run, stream, start, first, items);
+  files.sync(partial);
+  if (first + items.size() < items_per_chunk(stream)) return;
+  if (!check_chunk(files, partial, run, stream, start)) throw DiskError(path + " has not been written whole");
+  files.rename(partial, path);
 }
 
 std::vector<LogRecord> records_in(const PutTail& request) {
@@ -47,7 +51,7 @@ void put(Files& files, RunId run, const PutLog& request) {
 void put(Files& files, RunId run, const PutPage& page) { write_module_file(files, run, page.id, page.file); }
 
 void restore(Files& files, RunId run, const PutChunk& chunk) {
-  MYELIN_WELL_FORMED(chunk.stream != kLogStream && chunk.items.size() == items_per_chunk(chunk.stream));
+  MYELIN_WELL_FORMED(chunk.stream != kLogStream);
   put(files, run, chunk);
 }
 

@@ -54,8 +54,8 @@ struct PutSnapshot {
   MYELIN_FIELDS(number, snapshot)
 };
 
-// Only for a run that the disk has a setup of: part of a module that a command has recomputed. A chunk comes
-// whole, and a "page" may be any of the module's files.
+// Only for a run that the disk has a setup of: part of a module that a command has recomputed. A "page" may
+// be any of the module's files.
 struct Restore {
   using Content = std::variant<PutChunk, PutTail, PutPage, PutSnapshot>;
   Content content;

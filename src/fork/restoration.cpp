@@ -70,7 +70,7 @@ class RestoredCopy {
     for (; archived_ + kChunkTicks <= confirmed_; archived_ += kChunkTicks) {
       archive::PutChunk chunk{part_, archived_};
       for (const BlockPtr& block : tail_.blocks(archived_, confirmed_)) chunk.items.push_back(block->record);
-      store(std::move(chunk));
+      store_in_portions(std::move(chunk));
     }
     const std::vector<Tick>& snapshots = run_.options.snapshots;
     for (; snapshot_ < snapshots.size() && snapshots[snapshot_] <= confirmed_; ++snapshot_) {
@@ -91,8 +91,7 @@ class RestoredCopy {
     Snapshot tail{tail_.checkpoints().front()};
     for (Tick tick = tail_.start(); tick < tail_.reach(); tick += kBlockTicks)
       tail.blocks.push_back(tail_.block_at(tick));
-    for (archive::ForkRequest& portion : archive::split_request(archive::PutTail{std::move(tail)}))
-      store(std::get<archive::PutTail>(std::move(portion)));
+    store_in_portions(archive::PutTail{std::move(tail)});
   }
 
  private:
@@ -106,6 +105,12 @@ class RestoredCopy {
   }
 
   void store(archive::Restore::Content content) { disk_.call(run_.id, archive::Restore{std::move(content)}); }
+
+  template <class Request>
+  void store_in_portions(Request whole) {
+    for (archive::ForkRequest& portion : archive::split_request(std::move(whole)))
+      store(std::get<Request>(std::move(portion)));
+  }
 
   const Setup& run_;
   const ModuleId part_;

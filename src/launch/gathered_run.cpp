@@ -188,7 +188,8 @@ class Copier {
     // Readers stop at the run's end, so they never see the empty items that fill its last chunk.
     if (batch.next + std::ssize(items) * step >= batch.extent.to)
       items.resize(items_per_chunk(stream) - first);
-    append_to_chunk(*batch.files, to_.setup()->id, stream, start, first, items);
+    const RunId run = to_.setup()->id;
+    append_to_chunk(*batch.files, layout::chunk(run, stream, start), run, stream, start, first, items);
     batch.next += std::ssize(items) * step;
     return batch.next == start + kChunkPositions;
   }

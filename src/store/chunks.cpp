@@ -155,11 +155,11 @@ void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
   write_chunk(files, run, stream, start, std::vector<ByteView>(items.begin(), items.end()));
 }
 
-void append_to_chunk(Files& files, RunId run, StreamId stream, std::int64_t start, std::size_t first,
-                     const std::vector<Bytes>& items) {
+void append_to_chunk(Files& files, const std::string& file, RunId run, StreamId stream, std::int64_t start,
+                     std::size_t first, const std::vector<Bytes>& items) {
   frame_chunk(run, stream, start, first, std::vector<ByteView>(items.begin(), items.end()),
-              [&](const std::string& path, std::span<const ByteView> parts) {
-                for (const ByteView part : parts) files.append(path, part);
+              [&](const std::string& /*path*/, std::span<const ByteView> parts) {
+                for (const ByteView part : parts) files.append(file, part);
               });
 }
 

@@ -17,10 +17,10 @@ void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
                  const std::vector<ByteView>& items);
 void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,
                  const std::vector<Bytes>& items);
-// For a new file in a folder that nobody reads yet: adds the items from number `first` on. It is the caller's
-// to sync.
-void append_to_chunk(Files& files, RunId run, StreamId stream, std::int64_t start, std::size_t first,
-                     const std::vector<Bytes>& items);
+// Adds a chunk's items from number `first` on to a new `file` that nobody reads yet. It is the caller's to
+// sync.
+void append_to_chunk(Files& files, const std::string& file, RunId run, StreamId stream, std::int64_t start,
+                     std::size_t first, const std::vector<Bytes>& items);
 
 // Writes a chunk item by item, with a megabyte of it in memory. Its calls throw DiskError.
 class ChunkWriter {

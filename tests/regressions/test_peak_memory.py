@@ -3,6 +3,7 @@
 import contextlib
 import json
 import re
+import shutil
 from pathlib import Path
 
 from commands import WHOLE, attempt, await_verified, retry
@@ -149,3 +150,18 @@ def test_a_fork_late_in_a_chunk_takes_its_nodes_less_memory_than_the_chunk(cli, 
         assert fork.returncode == 0, fork.stderr
         assert peak_mb(lab) < 130
         assert cli("digest", "fork").stdout == cli("digest", "run").stdout
+
+
+def test_a_node_takes_a_recomputed_module_in_less_memory_than_a_chunk(cli, limited):  # noqa: F811
+    lab = on_two_nodes(cli, PROBED, 4200)
+    digest = cli.digest("run")
+    lab.shut_down()
+    for folder in [*Path().glob("data*/*/record/0"), *Path().glob("data*/*/module-log")]:
+        shutil.rmtree(folder)
+    for index in range(3):
+        lab.launch(index, limited(340))
+        lab.nodes[index].wait_for("listens")
+    with promise():
+        assert "recomputed module m" in cli("resume", "run").stderr
+        assert peak_mb(lab) < 130
+        assert cli.digest("run") == digest
