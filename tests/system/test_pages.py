@@ -107,7 +107,7 @@ def test_a_page_that_is_lost_everywhere_is_recomputed_by_a_fork_and_by_a_resume(
     assert myelin.digest(run) == digest
     myelin("fork", run, "--at", END, "--out", "fork", "--ticks", END + 500, "--pace", "off")
     assert potentials(myelin, "fork") == whole
-    assert "recomputed module pupil" in myelin("resume", run, "--ticks", END + 500).stderr
+    assert "module pupil, so this command recomputes" in myelin("resume", run, "--ticks", END + 500).stderr
     assert potentials(myelin, run) == whole
 
 

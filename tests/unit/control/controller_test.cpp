@@ -160,7 +160,7 @@ TEST_F(LateRunWithReservesTest, AHelperHoldsOnWhileAHolderLacksSavedTicks) {
   machines[2].slowness = machines[3].slowness = 5;
   play(3 * kSecond);
   EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
-  EXPECT_GE(holders(), 5);
+  EXPECT_EQ(holders(), 6);
   machines[1].disk_lag = 0;
   play(200 * kMillisecond);
   EXPECT_EQ(holders(), 4);
