@@ -31,4 +31,18 @@ The warm gain is from finding each sender's step once, and not for each of its l
 
 **`sleep` misses.** No two of its stretches are alike, so its miniature runs for 8,550 ticks. I guessed that a third of the neurons would take a third of the time, but most of it goes on 1,137 projections with a few spikes each.
 Its modules now do three ticks in a row. Following only some of its waves would be quicker, but could miss a late burst.
-At c124b913 it took 5.6 to 6.3 s, `lab` 1.4 to 1.5, `mammal` 2.3 to 2.7 and `cerebellar` 1.7 to 1.9. No first tick has been timed on separate machines since.
+At c124b913 it took 5.6 to 6.3 s, `lab` 1.4 to 1.5, `mammal` 2.3 to 2.7 and `cerebellar` 1.7 to 1.9.
+
+## Spans, and modules that learn
+
+A miniature's threads meet every three ticks, and it kept fewer than two of eight busy. A long one now runs as up to four spans side by side. On 8 contended cores a cold `check` of `sleep` fell from 11.4 to 7.7 s, and its total cost went from 57.1 to 55.3 cores.
+After 300 ticks a later span still fires 10% more than the one before, perhaps since its cells have not yet adapted. Activity that outlasts its cause would be missed altogether, so spans that disagree are run again as one.
+
+A module that learns spends as long on its 640 untimed ticks as on being built, so it is now thinned three times as much. `lab --plastic` fell from 6.4 to 3.5 s, and from 58.2 to 53.5 cores, while its static modules moved by 7% too.
+
+First ticks with unknown costs, in s, on 39 Zen 5 machines, one run each. The goal is 5.
+
+| | `lab` | `tight` | `mammal` | `cerebellar` | `lab --plastic` | `sleep` |
+|---|---|---|---|---|---|---|
+| 7f0c310 | 4.7 | | 10.6 | 7.8 | | |
+| about c7e59b05 | 2.6 | 2.7 | 2.9 | 3.5 | 4.3 | **5.7** |

@@ -35,7 +35,7 @@ A run's pace is a hop over the mean reach of its worst cut loop, so it moves in 
 
 A hop cost 0.045 ms for each message a tick. Pings between idle machines took no longer at 6 packets a ms than at 0.6, and 0.9 ms longer each way at 20. So from the eleventh on they now cost twice that.
 The planner's own figure for `tight` on 16 machines had been about right. It never tried so few, since it fills nodes to three quarters at most. A crowded plan that misses real time now also tries the fewest nodes that hold its work.
-On three made-up surveys like that cluster's, at 1.3 cores a region, it expects 1.11 to 1.18 on 20 nodes with 333 messages, where it had 1.38 to 1.46 on 24 with 570. At 0.95 cores it expects 1.02 to 1.08. **None of this has run on separate machines.**
+On three made-up surveys like that cluster's, at 1.3 cores a region, it expects 1.11 to 1.18 on 20 nodes with 333 messages, where it had 1.38 to 1.46 on 24 with 570. At 0.95 cores it expects 1.02 to 1.08.
 
 ## Fixed costs
 
@@ -65,3 +65,62 @@ The earlier series, at da6d3f5d with seed 1, gave 0.90 and 0.79. In it, senders 
 
 I expected the wider limit for rounds to bring `fixed` down to 10 messages a tick. It did not, so that limit was not the cause, and I did not find what is. On a busy machine only a quarter to a half of the gates began a round.
 Counting why they do not is the next thing to do.
+
+## Near full load
+
+That build [sent twice the release's messages](bugs/twice-the-messages-near-full-load.md). These are thousands in 2,500 ticks of `lab` with 24,000 neurons, on 8 nodes of a busy Zen 5, in one run each. The release sent 104.
+
+| | |
+|---|---|
+| as it was | 177 |
+| one departure, which waits for all | 111 |
+| a busy thread sends to a node every 1 ms; every 2 | 120; 103 |
+| batches and departures wait for all modules that have their inputs | 79, with more rounds |
+
+Waiting fails once modules are at different ticks, so the last two are both in, with 1.5 ms. Departures are also charged their cores.
+
+## On separate machines
+
+Policies were [switched within a run](preempted-tasks.md#how-it-was-measured). These are changes of the pace, and in brackets of the messages, with errors of 1 and 2%. Threads were unpinned.
+
+| | `lab` | `tight` |
+|---|---|---|
+| two departures; three, against one | −1.3; −2.3% (+15%) | +4.5; +6.9% (+78%) |
+| waiting for those with inputs; for all | +2.3; 0% | −7.9; −9.7% (−73%) |
+| each side hears the other only every 12 ticks | +7.7% (−46%) | +18% (−45%) |
+| one departure, except within the first side | +3.1% (−6%) | −7.2% (−39%) |
+| batches of a third of the reach | +6.7% (+71%) | |
+| senders first | +0.3% | −2.0% |
+
+Figures are differences of logarithms. One departure everywhere was as quick for `tight` as the fourth row, so a crowded plan simply has one.
+Batches of the reach less one cut a quarter of `lab`'s messages and left its pace, but would use up a paced run's lead, so they are not in.
+
+## Fixed costs again
+
+On a busy machine 55% of the gates began a round. At 18% a module was behind, and at 6% a link. At 14% it was the sensor: with no client, a tick is sealed 12 ms after its start, just when its target may begin.
+
+A wake-up takes about 50 µs here, and a receiving thread had 2,250 a second. These are core-seconds for 4 s on that busy Zen 5, where the release took 14.5 to 15.2:
+
+| | |
+|---|---|
+| shared batches | 13.0, 13.2 |
+| a link's intake side by side, and no timer within a round | 12.8, 13.6: no gain that shows |
+| **sleeping through packets until the gate** | 11.0 to 11.9 |
+| skipping routes without spikes, and prefetching the intake | 11.05, against 11.5 in turn |
+
+What is left is a third engine, and a quarter input log, which syncs 250 empty seals a second on three members. Polling a member's copies every 5 ms gained 1% and made the record 2 ms later, so it is out.
+From the profile, one frame for each sender and node would gain about 3%, and was not built. Rarer seals for a silent sensor might gain 10%, but need the time in which members speak for a sample.
+
+## Where it stands
+
+`benchmarks/hops.py` on a Zen 3, in turn, with seeds 51 to 53. Digests were equal, except in two pairs of `full`, whose rover's samples depend on the timing. Those were not replayed.
+
+| target | 7f0c310 | 80e65ec9 | |
+|---|---|---|---|
+| `full`: fewer cores | 20.8, 18.9, 20.5 | 20.7, 19.6, 20.3 | level, from 1.19 |
+| its late ticks | 4118, 307, 4966 | 4479, 2889, 1861 | |
+| `regions`: 0.8 | 1.30, 1.15, 1.26 | 1.03, 0.88, 1.06 | **0.82**, and by round 0.79, 0.76, 0.84. The timetable alone gave 0.91 |
+| `fixed`: 0.65 | 4.78, 4.26, 4.89 | 3.86, 3.28, 3.88 | **0.81**. Rounds alone gave 0.85 |
+
+On 39 Zen 5 machines, c7e59b05, which has neither the yield nor the one departure, had 0.07% of `lab`'s ticks late in 10 s. The release had 18%, with three times as much stolen.
+Both replays took **0.80**, where the goal is 0.65: a node's four modules fill its threads. `tight` took **1.07** over all the policies of the trial build, and about 1.0 in its stretches that were pinned and yielded.
