@@ -70,3 +70,20 @@ A fixed range of targets for each thread was not built. Cores with a busy siblin
 - That a pipelined loop would hide the records' misses. A load that misses holds up retirement wherever its value is used; only a prefetch does not.
 - That shorter last pieces would let threads end together.
 - That spinning longer would save the time of waking.
+
+## Targets
+
+Ratios are of medians of real runs of 80e65ec9, in turn with 0.2.0 on a quiet Zen 3. [The manual](../docs/learning.md#speed) has the times. The other three rules ran there at a quarter of the size only.
+The Zen 5's ratios are of the engine alone, and did not carry over: 0.2.0's scalar loop is much slower on the busy machine.
+
+| Target | Figure | Designs, for a miss |
+|---|---|---|
+| multiplicative, one thread: 0.75 | 0.74, with rounds of 0.67 to 0.80 | |
+| seven threads: 0.55 | **0.60** | equal pieces 787 µs, tapered ones 810 |
+| additive: 0.10 | **0.13**; 0.06 on the Zen 5 | rounds 0.15, sums 0.13 |
+| `dopamine`: 0.12 | **0.13**; 0.07 on the Zen 5 | rounds 0.19, sums 0.13 |
+| `teacher`: 0.4 | 0.39 | |
+| `lab --plastic`: at most 1% late for a minute | **1.01 s a second over 8 s, with 93% late, by at most 134 ms** | on an earlier, noisy set: two copies 2.70, `auto` 4.49 |
+
+That run had 39 Zen 5 machines, and no run of 0.2.0 beside it. A learning tick took 0.55 to 0.8 ms on most. The module that was blamed most shared both its machines with a static one, and those had 13 and 24% stolen.
+The planner does not yet count what such a neighbour adds to a tick that has stages, unless the module is in parts.

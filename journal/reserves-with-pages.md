@@ -24,9 +24,18 @@ One holder was frozen. One run each.
 |---|---|---|---|
 | `--copies 2 --no-reserves`, 41 s in | 24.5 | 96, and 15 in the first 10 s | 39 |
 | `--copies 2`, 126 s in, with pages in reserve | under 0.4 | 29, and 1 in the first 10 s | 38 |
+| the same 141 s in, once reserves kept their pages for 65 s | under 0.4 | 15, and 7 in the first 10 s | 46, after [a false verdict](bugs/substitute-blamed-for-pages.md) |
 | `--copies 1`, so that the other holder only stores, 45 s in | 11.1 | 11,076 | 12 |
 
 On separate machines, `lab --plastic --neurons 60000` lost a holder of two learning modules 17 s in, and readers waited 1.0 s. That run was late before the loss, and stayed so.
+On a better set it was on time before a loss at 12 s, and readers waited 0.19 s. Lateness then rose to 325 ms, and was 138 ms at the end, 7 s after the loss.
+Most was blamed on a link between machines that the loss had not touched, one pair of which had four learning modules and so four sweeps at once. I did not trace it.
+Rarer sweeps on such nodes are untried. Both losses came in the first minute, when a reserve needs no pages.
+
+| Target | Figure |
+|---|---|
+| readers wait at most 2 s | 0.19 and 1.0 s on separate machines; under 0.4 s with a full region's pages on one, against 24.5 |
+| on time again within 3 s | ticks stayed within 7 ms for 10 s on one machine; **missed** on separate ones, with this one design |
 
 ## Wrong guesses
 
