@@ -44,6 +44,8 @@ void Trial::catch_up_after_burst() {
     if (trouble.ends_with("lost")) world()[lost].lose_power();
   };
 
+  const auto& hand_overs = cluster_.tally().counts["leads taken within a block"];
+  const auto hand_overs_before = hand_overs;
   Stopwatch stopwatch(cluster_);
   std::map<std::pair<ModuleId, NodeId>, Tick> last_ticks;
   cluster_.on_step = [&](Cluster::Step step, TickOutput&) {
@@ -96,11 +98,14 @@ void Trial::catch_up_after_burst() {
           worst / kMillisecond);
   require(on_time - to <= (is_coarse ? 3000 : 2200), "{}: the run stayed late for {} ticks", title,
           on_time - to);
+  require(is_coarse || hand_overs > hand_overs_before, "{}: every helper waited for a block's end", trouble);
   const InputLog& log = cluster_.history().log();
   for (NodeId node = 0; node < cluster_.nodes(); ++node) {
     require((node == slow && has_slow_node) || !log.mentions(fmt::format("n{} failed: too slow", node)),
             "{}: n{} was called too slow, and never was", trouble, node);
   }
+  require(trouble != "sound" || 3 * last_ticks.size() <= 7 * std::size_t{modules},
+          "on sound machines, over a third of the modules got helpers");
   require(trouble != "sound" || (computing == 2 * std::int64_t{modules} && !log.mentions("moves from")),
           "a burst on sound machines left the placement changed");
 }
