@@ -18,7 +18,7 @@ The loop was only a part of it. **Most of the rest was fresh memory.** These vir
 
 Reserves went first to the nodes with the fewest copies, which are those of the heaviest modules. They now go there last. That was not measured.
 
-On the first set's survey, the planner left `sleep`'s largest area whole, at a peak of 47 cores, since parts gained 11% and had to gain 17%. A late run now takes 4%, and a loop's risk is at most 0.07 ms.
+On the first set's survey, the planner left `sleep`'s largest area whole, at a peak of 47 cores, since parts gained 11% and had to gain 16%. A late run now takes 4%, and a loop's risk is at most 0.07 ms.
 
 ## The runs
 

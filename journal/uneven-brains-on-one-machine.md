@@ -35,6 +35,16 @@ The host withheld 18 to 56 core-seconds in each minute, so the cores say more th
 
 The two in bold were kept. The others were switches in a trial build, and have no commit.
 
+With both, 80e65ec9 took turns with 0.2.0 on another Zen 3. Their gains did not add up. These are wall seconds for the 2,300 ticks:
+
+| | `mammal` | `cerebellar` | `sleep` |
+|---|---|---|---|
+| 0.2.0 | 1.44, 1.32, 1.24 | 1.44, 1.27, 1.11 | 2.61, 2.46, 2.32 |
+| 80e65ec9 | 1.24, 1.21, 1.35 | 1.13, 1.11, 1.19 | 2.14, 2.08, 2.22 |
+| ratio of the cores | 0.97 | 0.82 | 0.89 |
+
+With STDP on some of their projections, `mammal` took 1.11 of 0.2.0's cores and `sleep` 0.90, in one run each on an overloaded machine. The engine alone took 0.89 for that `mammal`.
+
 ## What did not
 
 The engine alone, with the variants sharing one core of a Zen 5 and AVX2:
@@ -56,4 +66,4 @@ The engine alone, with the variants sharing one core of a Zen 5 and AVX2:
 
 | Target | Figure | Two designs |
 |---|---|---|
-| 0.7 of the time of 0.2.0 | **missed**: with the new kernels alone, 0.92 (`mammal`), 0.83 (`cerebellar`) and 0.86 (`sleep`) | one departure: 0.91, 0.79, 0.88. Threads that keep their modules: 0.93, 0.79, 0.84 |
+| 0.7 of the time of 0.2.0 | **missed**: 0.94 (`mammal`), 0.89 (`cerebellar`) and 0.87 (`sleep`) | one departure: 0.91, 0.79, 0.88. Threads that keep their modules: 0.93, 0.79, 0.84 |
