@@ -70,7 +70,10 @@ void add_status_command(CLI::App& app) {
   const auto print = [as_json](const RunFolder& run) {
     const Json status = run_status(run);
     *as_json ? print_json(status) : print_readable(status);
-    if (status["phase"] == "unknown") throw RunError("too few nodes that have this run answer");
+    if (status["phase"] != "unknown") return;
+    const bool any =
+        std::ranges::any_of(status["nodes"], [](const Json& node) { return node["up"].get<bool>(); });
+    throw RunError(any ? "too few nodes that have this run answer" : "no node of this run answers");
   };
   add_reading_command(app, "status", "Show how far a run is, and how its nodes are", print)
       .add_flag("--json", *as_json, "As one JSON object");

@@ -237,4 +237,5 @@ def test_cluster_is_read_through_the_loss_of_a_node_and_after_the_next_run(myeli
 
     cluster.kill()
     assert "no node" in myelin("digest", "run", status=1).stderr
-    assert "unknown" in myelin("status", "run", status=1).stdout
+    status = myelin("status", "run", status=1)
+    assert "unknown" in status.stdout and "no node" in status.stderr
