@@ -238,6 +238,11 @@ def joints_twists_and_arrays_go_both_ways():
         for data in ([math.nan], [1.0, 2.0], [3.0]):
             rewards.publish(Float32MultiArray(data=data))
         robot.wait_until(lambda: accepted(run, "reward") == [[-1], [3], [-1]], "the reward has come and gone")
+        present = run.tick()
+        receipts = [run.send("reward", present + ahead, [7]) for ahead in reversed(range(1500))]
+        wait_until(receipts[-1].done, "the ticks ahead are taken")
+        rewards.publish(Float32MultiArray(data=[7.0]))
+        robot.wait_until(lambda: accepted(run, "reward")[-2:] == [[7], [-1]], "its end outlasts refusals")
         robot.wait_until(lambda: angles and any(any(each.effort) for each in efforts), "commands come")
         robot.repeat("/joint_states", JointState(name=["knee"], position=[9.0], velocity=[4.0]))
         robot.wait_until(lambda: [3, 9, 6, 4] in accepted(run, "joints"), "the knee alone is heard")
