@@ -130,6 +130,7 @@ def test_damage_that_alternates_between_a_pages_copies_is_mended(cli, places):
 
     with promise():
         assert resume.returncode == 0, resume.stderr
+        assert "recomputes" not in resume.stderr
 
 
 def test_a_fork_recomputes_a_page_whose_copies_cannot_mend_each_other(cli):

@@ -93,7 +93,7 @@ def test_pages_that_are_damaged_in_different_places_mend_each_other(myelin, run)
     said = myelin("verify", run, status=1).stdout
     assert f"module pupil, state at tick {END}: missing or damaged" in said
     assert "a page of a snapshot of module pupil is damaged" in said
-    myelin("resume", run)
+    assert "recomputes" not in myelin("resume", run).stderr
     myelin("verify", run, "--rebuild")
     for holder in first, second:
         assert [path.read_bytes() for path in pages(holder) + pages(holder, "kept-pages")] == good

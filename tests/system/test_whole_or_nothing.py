@@ -135,7 +135,7 @@ def test_damage_in_both_holders_module_logs_costs_only_the_blocks_that_both_lost
     whole = record(myelin, "run")
     damage_newest_ticks_in_different_places(local)
     assert record(myelin, "run") == whole
-    myelin("resume", "run", "--ticks", TICKS + 100)
+    assert "recomputes" not in myelin("resume", "run", "--ticks", TICKS + 100).stderr
     myelin("verify", "run", "--rebuild")
     assert myelin("digest", "run", "--to", TICKS).stdout == whole[0]
 
