@@ -122,9 +122,11 @@ void Commands::send_opens(Outbox& out) {
 void Commands::send_restoring(Outbox& out) {
   if (!restoring_ || cluster_.stored() || !out.every(4 * kRepeatPeriod, restoring_at_)) return;
   std::vector<NodeId> nodes = cluster_.members();
-  for (const auto& [module, node] : restoring_->stored) {
-    if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
-  }
+  for (const auto& [module, node] : restoring_->stored) nodes.push_back(node);
+  for (const std::vector<Holder>& holders : cluster_.placement().holders)
+    std::ranges::transform(holders, std::back_inserter(nodes), &Holder::node);
+  std::ranges::sort(nodes);
+  nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
   out.send(nodes, *restoring_);
 }
 

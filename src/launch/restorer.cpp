@@ -65,8 +65,9 @@ std::optional<Restorer::Loss> Restorer::find_loss(const ClusterView& view, Modul
     if (reaches) loss.headway += copy->gap_from - copy->lists_lacking;
   }
   // A holder that has outlived its twin may lack older files. If every node answers, it finds that out
-  // itself.
-  if (has_state && std::ranges::all_of(view.health().first(view.setup().own_nodes()), &NodeHealth::up))
+  // itself. With reserves, that is how the loss of both holders shows.
+  if (has_state && !view.setup().options.reserves &&
+      std::ranges::all_of(view.health().first(view.setup().own_nodes()), &NodeHealth::up))
     return std::nullopt;
   loss.certain &= !has_state;
   if (loss.certain && with_a_past >= 2 && !includes_damage_ && !losses_.contains(module)) return std::nullopt;
@@ -111,8 +112,8 @@ std::vector<std::string> Restorer::poll(Client& client, Nanos now) {
   if (!announced_.stored.empty() && now - announced_at_ > kTimeToTakeRestored)
     fail("the run has not taken the result", now);
   const auto lasts = [&](const Loss& loss) { return now - loss.since > kTimeForAnotherSurvey; };
-  const bool tells = attends() && (busy() || std::ranges::any_of(std::views::values(losses_), lasts));
-  client.commands().restore(tells ? std::optional(announced_) : std::nullopt);
+  tells_ = attends() && (busy() || std::ranges::any_of(std::views::values(losses_), lasts));
+  client.commands().restore(tells_ ? std::optional(announced_) : std::nullopt);
   return std::exchange(news_, {});
 }
 

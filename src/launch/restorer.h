@@ -22,6 +22,8 @@ class Restorer {
   // It is recomputing, or will if no holder returns.
   bool attends() const { return !losses_.empty() && failures_ < kMostFailures; }
   bool busy() const { return work_.valid() || !announced_.stored.empty(); }
+  // A loss has lasted for long enough that the nodes are told to wait.
+  bool tells() const { return tells_; }
   // For the progress line, or empty.
   std::string progress() const;
 
@@ -45,6 +47,7 @@ class Restorer {
   bool includes_damage_ = false;
   std::map<ModuleId, Loss> losses_;
   int failures_ = 0;
+  bool tells_ = false;
   std::vector<std::string> news_;
 
   Restoration order_;

@@ -172,9 +172,12 @@ void Supervisor::follow() {
     remember_nodes();
     restore();
     saw_it_going_ |= under_way_ && !last_.progress.over();
-    // A run that had finished before is resumed for the sake of its record.
-    const bool restores = mode_ == Mode::kResume && restorer_.attends() && !saw_it_going_ &&
-                          last_.progress.phase == Phase::kFinished && !last_.called_off &&
+    // A run that had finished before is resumed for the sake of its record. Reserves may finish one without
+    // it.
+    const bool lacks_record = mode_ == Mode::kResume && !saw_it_going_
+                                  ? restorer_.attends()
+                                  : setup_.options.reserves && restorer_.tells();
+    const bool restores = lacks_record && last_.progress.phase == Phase::kFinished && !last_.called_off &&
                           (last_.led || restorer_.busy());
     if (under_way_ && last_.progress.over() && !restores) return;
     if (under_way_ && last_.led && monotonic_now() >= next_mark_) remember_mark();

@@ -50,7 +50,10 @@ void Participant::receive(Peer from, Message& message) {
                  [&](const msg::Read& read) { server_.receive(from, read); },
                  [&](msg::Offers& offers) { member_.receive(from, offers); },
                  [&](const msg::Resume& resume) { member_.receive(resume); },
-                 [&](const msg::Restoring& restoring) { member_.receive(restoring); },
+                 [&](const msg::Restoring& restoring) {
+                   context_.hear_of_restoring();
+                   member_.receive(restoring);
+                 },
                  [&](const msg::Stop& stop) { member_.receive(stop); },
                  [&](const msg::KeepSteps& request) { member_.receive(from, request); },
                  [&](const msg::HandOver& plea) { member_.receive(from, plea); },

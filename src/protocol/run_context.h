@@ -43,6 +43,7 @@ class RunContext {
     Nanos led_since = kNever;
     Usage sent;
     std::string failure;
+    Nanos restoring_at = INT64_MIN;
   };
   State state_;
 
@@ -113,6 +114,9 @@ class RunContext {
   // --- A reason to stop the run, for the leader. Only a resume clears it.
   const std::string& failure = state_.failure;
   void fail(std::string reason) { state_.failure = std::move(reason); }
+  // When a command last said that it recomputes what is lost.
+  const Nanos& restoring_at = state_.restoring_at;
+  void hear_of_restoring() { state_.restoring_at = now; }
 
  private:
   std::deque<Message> to_self_;

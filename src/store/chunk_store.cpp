@@ -83,6 +83,7 @@ void ChunkStore::settle(std::int64_t position, bool good) {
   asks_ = 0;
   ask_at_ = 0;
   lacking_.clear();
+  lost_since_ = kNever;
   drop_copy();
 }
 
@@ -162,10 +163,18 @@ void ChunkStore::receive(NodeId from, msg::Items& items) {
   // A node that is not sure the chunk is complete may yet write it.
   if (items.limit >= checked_ + kChunkPositions) lacking_.insert(from);
   if (lacking_.size() + 1 < context_.run->nodes.size()) return;
-  context_.fail(fmt::format("{} {}", kNoGoodCopy, name_chunk()));
+  if (!awaits_recomputing()) context_.fail(fmt::format("{} {}", kNoGoodCopy, name_chunk()));
   ask_at_ = context_.now + kRetryTime;
   lacking_.clear();
   step_ = Step::kAsk;
+}
+
+// A reserve outlives both holders with their state, but without their record.
+bool ChunkStore::awaits_recomputing() {
+  constexpr Nanos kTimeForACommandToTell = 5 * kSecond;
+  lost_since_ = std::min(lost_since_, context_.now);
+  return stream_ != kLogStream && context_.run->options.reserves &&
+         context_.now - kTimeForACommandToTell < std::max(lost_since_, context_.restoring_at);
 }
 
 std::string ChunkStore::name_chunk() const {

@@ -55,6 +55,7 @@ class ChunkStore {
   void drop_copy();
   void settle(std::int64_t position, bool good);
   bool note_outcome(const std::string& error);
+  bool awaits_recomputing();
   std::string name_chunk() const;
 
   RunContext& context_;
@@ -70,7 +71,8 @@ class ChunkStore {
   Nanos check_at_ = 0;
   Nanos ask_at_ = 0;
   std::set<NodeId> lacking_;
-  bool unread_ = false;  // its own file may be intact
+  Nanos lost_since_ = kNever;  // when all nodes first lacked it
+  bool unread_ = false;        // its own file may be intact
   // The chunk at checked_ may come in several answers.
   std::shared_ptr<ChunkWriter> writer_;
   std::size_t copied_ = 0;  // items

@@ -137,3 +137,25 @@ def test_ticks_that_differ_from_the_saved_digests_are_not_stored(cli):
     cli.start("resume", "run", "--ticks", 6000).wait_for("differs from its saved digests")
     assert not any(cli.folder.glob("run/nodes/*/*/record/0/*/*"))
     assert not any(cli.folder.glob("run/nodes/*/*/module-log/kept-*"))
+
+
+def test_a_record_is_recomputed_though_a_reserve_had_the_state(cli):
+    lab = Lab(cli, 6).start()
+    # A run has reserves only with so many neurons.
+    cli.write(
+        placed("m", (3, 4), cells("p", 50, "IF_curr_exp", i_offset=1.5), cells("idle", 26_000, "IF_curr_exp"))
+    )
+    command = cli.start("run", "model.toml", "--out", "run", "--ticks", ENDLESS, *ON_CLUSTER)
+    cli.wait_for_saved("run", 0)
+    keep_a_quorum_without(lab, 3, 4)
+    lost_at = cli.wait_for_saved("run", 9000)["saved_ticks"]
+    lab.kill(3, 4)
+    for index in (3, 4):
+        lab.lose_disk(index)
+    cli.wait_for_saved("run", lost_at + 1500)
+    lab.start(3, 4)
+    command.wait_for("this command recomputes")
+    await_verified(cli, "run")
+    cli("stop", "run")
+    assert "failed with" not in command.wait(1)
+    assert_as_if_nothing_was_lost(cli)
