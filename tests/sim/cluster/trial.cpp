@@ -217,6 +217,10 @@ void Trial::finish() {
     cluster_.await("every node to settle", kLongestRepair, [&] { return cluster_.all_settled(); });
   }
   Audit(cluster_).check_pruned();
+  for (NodeId node = 0; node < cluster_.nodes(); ++node) {
+    require(world().run_until([&] { return !world()[node].has_temporary_files(); }, kLongestRepair),
+            "n{} keeps a temporary file", node);
+  }
 }
 
 }  // namespace myelin::sim

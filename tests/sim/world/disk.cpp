@@ -188,8 +188,9 @@ void Disk::damage(const std::string& path, Damage damage) {
   }
 }
 
-std::size_t Disk::temporary_files() const {
-  return std::ranges::count_if(files_, [](const auto& file) { return is_temporary(file.first); });
+std::size_t Disk::temporary_files(Nanos since) const {
+  return std::ranges::count_if(
+      files_, [&](const auto& file) { return is_temporary(file.first) && file.second.created >= since; });
 }
 
 Nanos Disk::oldest(const std::string& folder, std::size_t ignored_bytes) const {

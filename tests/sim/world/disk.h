@@ -48,7 +48,8 @@ class Disk final : public Files {
   void damage(const std::string& path, Damage damage);
 
   std::map<std::string, std::size_t> sizes() const;  // by path
-  std::size_t temporary_files() const;               // which that leaves out
+  // Those that it leaves out, if they were begun at that time or later.
+  std::size_t temporary_files(Nanos since = 0) const;
   // When the oldest of a folder's larger files was first appended to; kNever without one.
   Nanos oldest(const std::string& folder, std::size_t ignored_bytes) const;
   std::uint64_t syncs() const { return syncs_; }

@@ -25,6 +25,7 @@ Machine::~Machine() {
 void Machine::start(const std::function<std::unique_ptr<Actor>(Host&)>& make) {
   MYELIN_CHECK(!running_);
   running_ = powered_ = true;
+  started_ = timeline_.now();
   ++life_;
   cpu_ = 0;
   link_ = {};

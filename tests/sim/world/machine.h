@@ -50,6 +50,8 @@ class Machine final : public Host {
   bool paused() const { return paused_; }
   // Counts the starts and the ends.
   std::uint64_t life() const { return life_; }
+  // Of its present process, since a real node removes the others when it starts.
+  bool has_temporary_files() const { return running_ && disk_.temporary_files(started_ + 1) > 0; }
   // Call it after acting on the actor from outside, or after changing the clock.
   void wake();
 
@@ -134,6 +136,7 @@ class Machine final : public Host {
   bool powered_ = true;
   bool paused_ = false;
   std::uint64_t life_ = 0;
+  Nanos started_ = 0;
   Nanos cpu_ = 0;
   LinkConditions link_;
   Nanos next_turn_ = kNever;
