@@ -137,3 +137,25 @@ A third model found the changes to `copy_test` and the simulation's `operator.cp
 It found the test slightly looser, since an unrelated early read would match too. The judge should require equal saved marks at equal counts of entries, and the test accept that complaint instead. That is not built.
 
 `test_input_logs_older_than_what_modules_took_in_are_refused` failed once, since a reader had copied the newest log to `kept.log`, and `resume` rightly went on from it. The test now removes that copy too. Another model found it as strict.
+
+## Verdicts on the changes since 8ab08e9c
+
+A model that wrote none of them read every changed line of the existing tests. None was deleted.
+
+| test | as strict? |
+|---|---|
+| `test_disk_faults`'s state that is damaged in every copy; the pages that are lost everywhere in `test_pages` and `test_mending` | Yes. They demanded a refusal, and now demand the same digest, probes or weights. But no test on real processes was left for a loss that cannot be recomputed. `test_a_state_that_is_lost_with_the_input_log_is_refused` is one |
+| The mending of pages in `test_mending` and `test_pages`, and of two module logs in `test_whole_or_nothing` | No, though two were not touched: `resume` now succeeds without a mend. They require that it recomputes nothing |
+| `test_damage_that_alternates_between_a_pages_copies_is_mended` | Stricter for new pages, with 80 places. The search that mends ten in an earlier release's page lost its test, and has one in `test_losses_in_older_runs` |
+| `test_peak_memory`, `test_memory_limits` | Stricter: three expected failures must pass, and a small node must get the copy that it used to decline |
+| `expect_to_be_named` in `test_one_bad_disk` | Looser, and rightly: only after the run has logged the node as silent or leaderless, which is another fault than the one planted. It must still be named, and now also be cleared |
+| `repeat_failed_launch` | Yes. In seed 4074 a founder's disk is full, so the launch is refused, and the simulation wipes all disks but reuses the id. The condition for repeating is unchanged. Only the opening entry is forgotten, a second one fails the seed, and a new reader takes all streams |
+| The simulated disk | No: it hid temporary files from every audit, so a transfer could leak them. At the end of a storm no node may keep one that its present process began. 200 seeds pass |
+| `--mode burst` | Stricter: the same surge, now with real spikes, and lower bounds |
+| `AHelperHoldsOnWhileAHolderLacksSavedTicks` | No: exactly five holders had become at least five. The new planner has six there, and the test requires that |
+| `precedence_test`, `departures_test`, `splitting_test`, `cadence_test` | They follow new designs, and are no fault tests. Two bounds rose: a copy waits for a checkpoint under 1.1 s in place of 0.3 s, and an overdue round 3 ticks in place of 2 |
+| `anatomy_test`, `learning_test`, `reference.cpp` | Yes: only the unreleased numerics 3 has new digests |
+| `slow_clock.cpp`, `test_zones`, `test_ros_node`, `test_manual`, `log_segments_test`, `module_log_test`, and the rest | Yes: additions and new names |
+
+The reviewer changed one test itself. In `test_pages`, a holder sometimes finds the recomputed page before the command has finished, which then prints another last line.
+The test now requires the line that begins the recomputing, and compares the probes as before.
