@@ -81,6 +81,9 @@ void restore(Files& files, RunId run, const PutTail& request) {
 BlockPtr abridge(Files& files, const BlockPtr& spilled, Tick tick) {
   auto block = std::make_shared<Block>(*with_spikes(spilled));
   if (block->from < tick) block->intake = unspill(files, spilled)->intake;
+  // Or the disk of a local fork would look for the rest in a file of this one.
+  block->spilled.reset();
+  block->spilled_bytes = 0;
   return block;
 }
 

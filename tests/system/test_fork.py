@@ -252,3 +252,14 @@ def test_a_fork_tells_where_it_came_from(myelin):
     myelin("export", "grandchild", "spikes", "--format", "sonata", "--output", "spikes.h5")
     with h5py.File(myelin.folder / "spikes.h5") as file:
         assert {name: file.attrs[f"fork_{name}"] for name in expected} == expected
+
+
+def test_a_local_fork_begins_from_a_large_module_log(myelin):
+    model = module("m", cells("p", 8000, "IF_curr_exp", i_offset=1.5)) + probe("m.p", "v")
+    myelin.run(myelin.write(model), "parent", 1200, "--split", "off")
+    logs = myelin.folder.glob("parent/nodes/*/*/module-log")
+    assert max(sum(file.stat().st_size for file in log.iterdir()) for log in logs) > 32 * 2**20
+    assert not fork(myelin, "parent", "fork", 1100, 1200)
+    assert record(myelin, "fork", 1095, 1105) == record(myelin, "parent", 1095, 1105)
+    assert myelin.digest("fork") == myelin.digest("parent")
+    myelin("verify", "fork")
