@@ -51,13 +51,14 @@ A further 80 ms are lost while 40 followers fetch their checkpoints. Then the ru
 
 ## Against the targets
 
-`after_a_burst.py` ran with 16,000 neurons and 9,000 ticks on a quiet Zen 3, three times in turn, and every record equalled its replay's. The release was still 240 to 1,300 ms late at the end.
+`after_a_burst.py` ran with 16,000 neurons and 11,000 ticks on a quiet Zen 3, cb8f5e51 and the release three times in turn. Every record equalled its replay's. Both then catch up at about 0.77 ms a tick.
+An earlier series of d226f92b gave 691, 860, 839 ms against 1,058, 1,028, 804 for `slow`, and 674, 710, 828 against 1,326, 1,150, 1,577 for `lost`.
 Each full-size figure is one run of c7e59b05 on 28 of 39 ordinary machines.
 
 | target | figure | 7f0c310 | other design |
 |---|---|---|---|
-| `slow`: 0.6 of the worst lateness; 0.4 of the time | d226f92b: 691, 860, 839 ms; 3.1, 2.6, 3.2 s. Missed | 1,058, 1,028, 804; over 3.9 | warm spares: 3% less, simulated |
-| `lost`: the same | d226f92b: 674, 710, 828 ms, met; 3.0, 3.0, 3.5 s, missed | 1,326, 1,150, 1,577; over 3.9 | more frames while late: no gain |
+| `slow`: 0.6 of the worst lateness; 0.4 of the time | 661, 666, 590 ms; 2.8, 2.9, 3.0 s. That is 0.74; 0.77: missed | 1,028, 888, 850; 5.8, 3.8, 2.8 | warm spares: 3% less, simulated |
+| `lost`: the same | 787, 691, 636 ms; 3.3, 3.0, 2.3 s. That is 0.60, just met; at most 0.51, not shown | 1,347, 800, 1,157; over 5.9, 2.5, over 5.9 | more frames while late: no gain |
 | `burst`: 500 ms; 2 s | 613; 2.6. Missed | 692; 3.1 | halves: 1,500 ms |
 | a machine lost: 700 ms; 3 s | 755; over 4.9. Missed | 733; over 4.9 | hand-over at a block's end: 963, on another set |
 | a machine slowed | 978; over 4.9. Missed | | the same: 1,122 |
