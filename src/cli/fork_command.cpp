@@ -208,9 +208,11 @@ void recompute(Parent& parent, const Model& model, const ForkArguments& argument
   options.name = arguments.options.name;
   options.model_name = arguments.options.model_name;
   // A state fits only the parts that it was saved in.
-  const Tick from = parent.seek_before(keeps_parts(model, options.machines) ? arguments.at : first);
-  fmt::print(stderr, "recomputing ticks {} to {}; a run with --snapshot-at {} would spare that\n", from,
-             arguments.at - 1, arguments.at);
+  const bool same_parts = keeps_parts(model, options.machines);
+  const Tick from = parent.seek_before(same_parts ? arguments.at : first);
+  fmt::print(stderr, "recomputing ticks {} to {}; {}\n", from, arguments.at - 1,
+             same_parts ? fmt::format("a run with --snapshot-at {} would spare that", arguments.at)
+                        : "no snapshot fits, since --split asks for other parts than the parent has");
   Lineage lineage = parent.lineage(options.machines);
   lineage.replayed = &parent.run();
   if (!launch(model, {}, options, lineage)) throw RunError("no fork was made");

@@ -46,3 +46,10 @@ def test_they_can_be_declined_and_are_not_gathered(cli):
     said = cli("fork", "gathered", "--at", TICKS - 64, "--ticks", TICKS, "--out", "fork", *QUICK).stderr
     assert "recomputing" not in said
     assert cli.digest("fork") == cli.digest("without")
+
+
+def test_a_fork_in_other_parts_is_not_advised_to_keep_a_snapshot(cli):
+    cli("run", cli.write(ring(2, 32)), "--out", "run", "--ticks", 200, "--snapshot-at", 128, *QUICK, *WHOLE)
+    said = cli("fork", "run", "--at", 128, "--ticks", 200, "--out", "fork", "--split", 2, *QUICK).stderr
+    assert "recomputing ticks 0 to 127; no snapshot fits, since --split" in said
+    assert cli.digest("fork") == cli.digest("run")
