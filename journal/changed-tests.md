@@ -140,7 +140,7 @@ It found the test slightly looser, since an unrelated early read would match too
 
 ## Verdicts on the changes since 8ab08e9c
 
-A model that wrote none of them read every changed line of the existing tests. None was deleted.
+A model that wrote none of them read the changes up to dc2caf74 in every test file that had a line changed or removed. No file was deleted.
 
 | test | as strict? |
 |---|---|
@@ -150,12 +150,12 @@ A model that wrote none of them read every changed line of the existing tests. N
 | `test_peak_memory`, `test_memory_limits` | Stricter: three expected failures must pass, and a small node must get the copy that it used to decline |
 | `expect_to_be_named` in `test_one_bad_disk` | Looser, and rightly: only after the run has logged the node as silent or leaderless, which is another fault than the one planted. It must still be named, and now also be cleared |
 | `repeat_failed_launch` | Yes. In seed 4074 a founder's disk is full, so the launch is refused, and the simulation wipes all disks but reuses the id. The condition for repeating is unchanged. Only the opening entry is forgotten, a second one fails the seed, and a new reader takes all streams |
-| The simulated disk | No: it hid temporary files from every audit, so a transfer could leak them. At the end of a storm no node may keep one that its present process began. 200 seeds pass |
+| The simulated disk | No: it hid temporary files from every audit, so a transfer could leak them. At the end of a storm no node may keep one that its present process began. 350 seeds pass |
 | `--mode burst` | Stricter: the same surge, now with real spikes, and lower bounds |
 | `AHelperHoldsOnWhileAHolderLacksSavedTicks` | No: exactly five holders had become at least five. The new planner has six there, and the test requires that |
 | `precedence_test`, `departures_test`, `splitting_test`, `cadence_test` | They follow new designs, and are no fault tests. Two bounds rose: a copy waits for a checkpoint under 1.1 s in place of 0.3 s, and an overdue round 3 ticks in place of 2 |
 | `anatomy_test`, `learning_test`, `reference.cpp` | Yes: only the unreleased numerics 3 has new digests |
-| `slow_clock.cpp`, `test_zones`, `test_ros_node`, `test_manual`, `log_segments_test`, `module_log_test`, and the rest | Yes: additions and new names |
+| `slow_clock.cpp`, `test_zones`, `test_ros_node`, `ros_scenes`, `test_export`, `test_manual`, `log_segments_test`, `module_log_test`, and the rest | Yes: additions and new names |
 
 The reviewer changed one test itself. In `test_pages`, a holder sometimes finds the recomputed page before the command has finished, which then prints another last line.
 The test now requires the line that begins the recomputing, and compares the probes as before.
