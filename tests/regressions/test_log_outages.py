@@ -99,7 +99,8 @@ def test_zeros_at_the_end_of_a_module_log_count_as_a_lost_copy(cli):
         if copies_left:
             assert cli.digest("run") == digest
     cli("digest", "run", status=1)
-    cli("resume", "run", "--ticks", 1100, status=1)
+    assert "recomputed module m" in cli("resume", "run", "--ticks", 1100).stderr
+    assert cli.digest("run") == cli.digest(cli.run(cli.write(pacemaker()), "whole", 1100))
 
 
 def lose_a_disk_beside_a_retired_member(cli):

@@ -1,10 +1,13 @@
 """A stop comes while a robot's steps are far ahead of what is saved."""
 
 import contextlib
+import json
+import os
 import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import myelin
 import pytest
@@ -63,9 +66,15 @@ def test_a_stop_that_cannot_save_returned_steps_fails(cli):
     with myelin.start(model, "run", 1000, pace="lockstep", cluster=lab.file) as job, job.connect() as run:
         run.step(10)
         assert run.saved() == 10
-        lab.signal(signal.SIGSTOP, 3, 4)
-        run.step(490)
-        stop = attempt(cli, "stop", "run")
+        # The run's command would recompute the cortex, and the steps could then be saved after all.
+        command = int(json.loads(Path("run/run.json").read_text())["options"]["made_by_pid"])
+        os.kill(command, signal.SIGSTOP)
+        try:
+            lab.signal(signal.SIGSTOP, 3, 4)
+            run.step(490)
+            stop = attempt(cli, "stop", "run")
+        finally:
+            os.kill(command, signal.SIGCONT)
         with promise():
             assert stop.returncode == 1
             assert "could not save the steps that had returned, up to tick 500" in stop.stderr
