@@ -27,8 +27,8 @@ Participant::Participant(Host& host, NodeId self, std::shared_ptr<const Blueprin
       });
 }
 
-Copy& Participant::open_copy(ModuleId module, std::vector<Tick> pages) {
-  return copies_.try_emplace(module, context_, log_, port_, module, std::move(pages)).first->second;
+Copy& Participant::open_copy(ModuleId module, const std::vector<Tick>& pages) {
+  return copies_.try_emplace(module, context_, log_, port_, module, pages).first->second;
 }
 
 Copy* Participant::copy_of(ModuleId module) {
@@ -156,7 +156,7 @@ void Participant::follow_placement() {
     auto [tail, pages] = reserve ? std::move(reserve.mapped()).take()
                                  : std::pair(empty_tail(context_.run->options, module), std::vector<Tick>());
     log_.put(module, std::move(tail));
-    open_copy(module, std::move(pages));
+    open_copy(module, pages);
   }
   reserved_.clear();
   for (const auto& [module, node] : context_.placement.reserves) {

@@ -57,7 +57,7 @@ class Participant {
   void add_nodes();
   void hear_own_ledger();
   Copy* copy_of(ModuleId module);
-  Copy& open_copy(ModuleId module, std::vector<Tick> pages = {});
+  Copy& open_copy(ModuleId module, const std::vector<Tick>& pages = {});
   void follow_placement();
   void poll_parts();
   bool copies_may_wait();
