@@ -159,3 +159,29 @@ A model that wrote none of them read the changes up to dc2caf74 in every test fi
 
 The reviewer changed one test itself. In `test_pages`, a holder sometimes finds the recomputed page before the command has finished, which then prints another last line.
 The test now requires the line that begins the recomputing, and compares the probes as before.
+
+## Tests that raced with recomputing
+
+Another model, which wrote none of these three changes, read them.
+
+| test | as strict? |
+|---|---|
+| `test_pages`, in eee8bf90 | Yes for the result: `resume` must succeed, say that it recomputes, and give the undisturbed probes. Only the closing line is unchecked. Tests that lose a whole state still require that line, and do not race, since the state is stored last |
+| `test_zeros_at_the_end_of_a_module_log_count_as_a_lost_copy`, in 16b97279 | Yes. `verify` and `digest` must still refuse. `resume` must now recompute, and reach an undisturbed run's digest |
+| `test_a_stop_that_cannot_save_returned_steps_fails`, in 16b97279 | Yes: the same assertions. It no longer covers a live command during the stop, since that would recompute the module |
+
+That model then read the older tests that silence both holders, and added a sleep of 15 s after the fault to stand for a loaded machine.
+These now pause the command while they need the module to stay lost. No assertion or limit changed.
+
+| test | with the sleep, before | after |
+|---|---|---|
+| `test_a_stop_after_a_crash_fails_if_steps_are_not_saved`, through `stall_behind_returned_steps` | the stop succeeds | passes |
+| `test_a_stop_knows_of_steps_that_only_read_a_model_without_inputs[nodes]` | the stop succeeds | passes |
+| `test_status_names_a_module_whose_holders_are_both_down` | times out | passes |
+
+The two tests whose stop waits for the holders wake the command first, so it still takes part in the stop.
+
+`test_a_stop_that_cannot_save_returned_steps_fails` had a second race. If the command ended before `job.stop()` looked, leaving the job's block raised the failure again, in two of two forced trials.
+The job's stop now begins while the command is paused.
+
+The tests in `test_idle_holders` need a live `resume`, so they cannot pause it. They would race only if the test or an election stalled for 5 s or more.

@@ -163,10 +163,11 @@ def test_status_names_a_module_whose_holders_are_both_down(launch):
     members = indices(rig.status(), "input_log")
     module = min([*witness.TALLY, "tally"], key=lambda name: len(members & set(rig.holders(name))))
     holders = rig.holders(module)
-    rig.cluster.kill(*holders)
-    status = rig.status_once(
-        lambda status: f"module {module} has 0 of" in str(status["degraded"]), "it is named"
-    )
+    with rig.paused(rig.command.pid, at_least_s=0):  # or it might recompute the module first
+        rig.cluster.kill(*holders)
+        status = rig.status_once(
+            lambda status: f"module {module} has 0 of" in str(status["degraded"]), "it is named"
+        )
     assert status["waiting"]["for"] == "a computing copy"
     assert all(status["waiting"]["module"] in status["nodes"][index]["modules"] for index in holders)
     rig.cluster.start(*holders)

@@ -60,32 +60,38 @@ def test_a_stop_from_outside_keeps_every_step_of_a_robot_that_steps_on(cli, with
         assert cli.status("run")["saved_ticks"] >= sum(returned)
 
 
+def signal_command(number):
+    """While the run's command is paused, it cannot recompute the cortex and get the steps saved after all."""
+    os.kill(int(json.loads(Path("run/run.json").read_text())["options"]["made_by_pid"]), number)
+
+
 def test_a_stop_that_cannot_save_returned_steps_fails(cli):
     lab = Lab(cli, 5).start()
     model = motor_before_cortex(1000, motor_on=["n0", "n1"], cortex_on=["n3", "n4"])
     with myelin.start(model, "run", 1000, pace="lockstep", cluster=lab.file) as job, job.connect() as run:
         run.step(10)
         assert run.saved() == 10
-        # The run's command would recompute the cortex, and the steps could then be saved after all.
-        command = int(json.loads(Path("run/run.json").read_text())["options"]["made_by_pid"])
-        os.kill(command, signal.SIGSTOP)
+        signal_command(signal.SIGSTOP)
         try:
             lab.signal(signal.SIGSTOP, 3, 4)
             run.step(490)
             stop = attempt(cli, "stop", "run")
+            # If the command ended before the job's stop, leaving the block would raise the failure again.
+            stopping = in_background(job.stop)
+            wait_until(lambda: job._stopped, "the job has begun to stop")
         finally:
-            os.kill(command, signal.SIGCONT)
+            signal_command(signal.SIGCONT)
         with promise():
             assert stop.returncode == 1
             assert "could not save the steps that had returned, up to tick 500" in stop.stderr
         with pytest.raises(myelin.RunError, match="could not save the steps"):
-            job.stop()
+            stopping.result(PATIENCE_S)
     lab.signal(signal.SIGCONT, 3, 4)
     cli("resume", "run", "--ticks", 500)
 
 
 def stall_behind_returned_steps(cli, cells):
-    """Steps have returned up to tick 2,000, their robot is dead, and 10 ticks are saved."""
+    """A dead robot's steps have returned up to tick 2,000, 10 ticks are saved, and the command is paused."""
     lab = Lab(cli, 5).start()
     motor_before_cortex(cells, motor_on=["n0", "n1"], cortex_on=["n3", "n4"]).save("model.toml")
     cli.start("run", "model.toml", "--out", "run", "--ticks", 5000, "--pace", "lockstep", *ON_CLUSTER)
@@ -93,6 +99,7 @@ def stall_behind_returned_steps(cli, cells):
     with myelin.connect("run") as run:
         run.step(10)
         assert run.saved() == 10
+    signal_command(signal.SIGSTOP)
     lab.signal(signal.SIGSTOP, 3, 4)
     robot = "import myelin, os; run = myelin.connect('run'); run.step(1990); os._exit(0)"
     subprocess.run([sys.executable, "-c", robot], check=True, timeout=PATIENCE_S)
@@ -101,6 +108,7 @@ def stall_behind_returned_steps(cli, cells):
 
 def test_a_stop_waits_for_the_last_step_of_a_robot_that_has_died(cli):
     lab = stall_behind_returned_steps(cli, 1000)
+    signal_command(signal.SIGCONT)
     stop = begin(cli, "stop", "run")
     time.sleep(3)
     lab.signal(signal.SIGCONT, 3, 4)
@@ -139,6 +147,7 @@ def test_a_stop_knows_of_steps_that_only_read_a_model_without_inputs(cli, crash)
     cli.start("run", "model.toml", "--out", "run", "--ticks", 10**8, "--pace", "lockstep", *ON_CLUSTER)
     await_folder(cli, "run")
     cli.wait_for_saved("run", 1)
+    signal_command(signal.SIGSTOP)
     lab.signal(signal.SIGSTOP, 3, 4)
     returned = cli.status("run")["saved_ticks"] + 1000
     robot = f"import myelin, os; run = myelin.connect('run'); run.step({returned}); os._exit(0)"
@@ -150,6 +159,7 @@ def test_a_stop_knows_of_steps_that_only_read_a_model_without_inputs(cli, crash)
         with promise():
             assert stop.returncode == 1 and "may have returned before the run halted" in stop.stderr
     else:
+        signal_command(signal.SIGCONT)
         stop = begin(cli, "stop", "run")
         time.sleep(2)
         lab.signal(signal.SIGCONT, 3, 4)
