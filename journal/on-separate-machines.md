@@ -151,3 +151,86 @@ The runs with over a thousand refused samples are those in which the rover's own
 ## The question for the fourth set
 
 With the last changes in, how do main and 0.2.0 compare on each target, in turn and repeatedly, and over minutes where the target asks for that?
+
+## The fourth set: 391970e6
+
+Zen 5, with 39 nodes. `lab` had 15,000 ticks, or 10,000 without a reader; `burst` 11,000; `sleep` 2,400; the others 4,000 or a minute. Main's first `lost` and `slow` records equalled their readers' and their replays'.
+The runs without a note were not replayed. `seats` is main without its preference for idle machines as members of the input log.
+
+| Run | Build | Time | Late, % | Worst, ms | Refused | Readable, ms | Cores | Messages | Once | Start, s | Nodes | Ping, ms | Stolen, % | Notes |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| lab | 0.2.0 | 1.02 | 64.58 | 247 | 81 | 154 | 92 | 207 | 0.02 | 5.6 | 23 | 3.4; 8.4 | 5; 26 | replay equal, in 0.76 |
+| lab | main | 1.00 | 22.72 | 224 | 322 | 127 | 91 | 234 | 0.00 | 2.9 | 24 | 2.5; 5.6 | 3; 18 | replay equal, in 0.77 |
+| tight | 0.2.0 | 1.09 | 98.17 | 354 | 19 | 92 | 89 | 374 | 0.00 | 5.0 | 22 | 2.5; 4.7 | 1; 17 |  |
+| tight | main | 1.02 | 96.40 | 86 | 7 | 125 | 89 | 200 | 0.00 | 3.3 | 22 | 2.1; 4.0 | 2; 12 |  |
+| plastic | 0.2.0 | 1.44 | 99.83 | 1745 | 33 | 990 | 210 | 294 | 0.09 | 20.3 | 38 | 3.7; 9.2 | 6; 49 |  |
+| plastic | main | 1.17 | 99.67 | 685 | 35 | 173 | 175 | 315 | 0.14 | 4.7 | 38 | 3.0; 8.1 | 4; 37 |  |
+| mammal | 0.2.0 | 1.13 | 99.85 | 526 | 57 | 95 | 106 | 205 | 0.00 | 10.6 | 22 | 2.7; 5.6 | 2; 14 |  |
+| mammal | main | 1.32 | 98.85 | 1268 | 0 | 183 | 113 | 296 | 0.01 | 3.9 | 26 | 2.8; 6.5 | 4; 32 |  |
+| cerebellar | 0.2.0 | 1.38 | 99.78 | 1495 | 48 | 275 | 111 | 208 | 0.01 | 8.0 | 22 | 2.5; 5.9 | 2; 34 |  |
+| cerebellar | main | 1.05 | 82.60 | 182 | 5 | 999 | 96 | 201 | 0.02 | 3.4 | 20 | 2.4; 4.7 | 2; 21 |  |
+| lab | 0.2.0 | 1.00 | 0.19 | 3 | 272 | 95 | 89 | 180 | 0.00 | 2.0 | 22 | 2.3; 4.8 | 3; 11 | replay equal, in 0.76 |
+| lab | main | 1.00 | 7.91 | 23 | 2801 | 168 | 91 | 208 | 0.01 | 2.4 | 22 | 2.6; 6.7 | 3; 38 | replay equal, in 0.73 |
+| tight | 0.2.0 | 1.05 | 96.40 | 175 | 9 | 73 | 89 | 370 | 0.00 | 2.4 | 22 | 2.6; 5.2 | 3; 14 |  |
+| tight | main | 1.05 | 96.38 | 180 | 1 | 134 | 93 | 255 | 0.00 | 2.4 | 26 | 2.5; 5.8 | 2; 27 |  |
+| plastic | 0.2.0 | 1.26 | 99.58 | 1018 | 128 | 153 | 200 | 280 | 0.13 | 2.5 | 38 | 3.0; 7.4 | 4; 37 |  |
+| plastic | main | 1.06 | 91.17 | 256 | 219 | 121 | 168 | 366 | 0.09 | 3.1 | 38 | 2.6; 8.5 | 2; 38 |  |
+| mammal | 0.2.0 | 1.10 | 99.83 | 381 | 3 | 83 | 102 | 191 | 0.00 | 3.3 | 22 | 2.4; 5.1 | 2; 15 |  |
+| mammal | main | 1.00 | 23.18 | 15 | 11 | 125 | 98 | 188 | 0.00 | 2.9 | 22 | 2.2; 4.5 | 2; 18 |  |
+| cerebellar | 0.2.0 | 1.08 | 99.30 | 314 | 1186 | 308 | 106 | 197 | 0.00 | 3.1 | 22 | 2.6; 6.2 | 2; 35 |  |
+| cerebellar | main | 1.00 | 0.00 | -0 | 299 | 205 | 99 | 200 | 0.00 | 2.6 | 26 | 2.4; 4.9 | 3; 28 |  |
+| lab | 0.2.0 | 1.00 | 0.57 | 12 | 91 | 693 | 87 | 147 | 0.01 | 2.1 | 22 | 2.2; 4.8 | 3; 23 | replay equal, in 0.76 |
+| lab | main | 1.00 | 0.21 | 6 | 759 | 102 | 88 | 204 | 0.00 | 2.5 | 22 | 2.2; 4.6 | 2; 17 | replay equal, in 0.79 |
+| tight | 0.2.0 | 1.06 | 98.60 | 232 | 699 | 74 | 85 | 335 | 0.00 | 2.5 | 20 | 2.5; 5.3 | 2; 31 |  |
+| tight | main | 1.01 | 76.25 | 59 | 127 | 88 | 90 | 199 | 0.01 | 2.6 | 22 | 2.2; 4.7 | 2; 20 |  |
+| plastic | 0.2.0 | 1.27 | 99.62 | 1078 | 11 | 152 | 200 | 286 | 0.11 | 2.9 | 38 | 2.8; 6.5 | 3; 29 |  |
+| plastic | main | 1.00 | 5.03 | 14 | 0 | 97 | 158 | 291 | 0.07 | 2.9 | 36 | 2.1; 4.8 | 2; 17 |  |
+| mammal | 0.2.0 | 1.00 | 3.27 | 4 | 14 | 109 | 101 | 173 | 0.01 | 3.3 | 22 | 2.1; 3.9 | 1; 9 |  |
+| mammal | main | 1.02 | 73.67 | 62 | 2 | 106 | 102 | 259 | 0.01 | 2.9 | 22 | 2.0; 3.6 | 1; 5 |  |
+| cerebellar | 0.2.0 | 1.08 | 99.22 | 321 | 7 | 227 | 110 | 205 | 0.02 | 2.6 | 24 | 2.3; 5.2 | 1; 13 |  |
+| cerebellar | main | 1.00 | 3.23 | 10 | 50 | 226 | 91 | 162 | 0.00 | 2.2 | 20 | 1.9; 3.3 | 1; 12 |  |
+| burst lost | 0.2.0 | 1.12 | 60.39 | 1314 | 190 | 980 | 112 | 254 | 0.06 | 13.6 | 31 | 2.5; 7.1 | 2; 31 | late for 5900 |
+| burst lost | main | 1.00 | 26.54 | 660 | 347 | 530 | 105 | 281 | 0.03 | 3.9 | 28 | 2.4; 6.3 | 3; 23 | late for 2790 |
+| burst slow | 0.2.0 | 1.00 | 36.75 | 734 | 11 | 508 | 104 | 230 | 0.07 | 2.0 | 28 | 2.7; 7.3 | 3; 25 | late for 3909 |
+| burst slow | main | 1.01 | 55.12 | 807 | 835 | 498 | 110 | 322 | 0.04 | 2.7 | 28 | 3.1; 8.3 | 4; 37 | late for 5900 |
+| burst lost | 0.2.0 | 1.00 | 41.13 | 767 | 40 | 542 | 106 | 232 | 0.03 | 2.1 | 28 | 2.6; 6.6 | 3; 38 | late for 4366 |
+| burst lost | main | 1.00 | 41.45 | 937 | 84 | 508 | 110 | 301 | 0.02 | 1.9 | 28 | 2.7; 6.4 | 4; 34 | late for 4337 |
+| burst slow | 0.2.0 | 1.02 | 54.65 | 759 | 9 | 520 | 108 | 238 | 0.04 | 2.0 | 28 | 2.8; 6.7 | 6; 21 | late for 5900 |
+| burst slow | main | 1.00 | 22.72 | 675 | 91 | 463 | 108 | 293 | 0.05 | 1.8 | 28 | 2.2; 4.8 | 2; 17 | late for 2347 |
+| burst lost | 0.2.0 | 1.02 | 51.58 | 798 | 7 | 488 | 109 | 237 | 0.04 | 1.9 | 28 | 2.5; 6.3 | 3; 21 | late for 3967 |
+| burst lost | main | 1.00 | 46.25 | 840 | 21 | 498 | 110 | 298 | 0.04 | 2.2 | 28 | 2.6; 6.3 | 3; 22 | late for 4959 |
+| burst slow | 0.2.0 | 1.00 | 23.92 | 656 | 71 | 436 | 104 | 229 | 0.05 | 2.4 | 28 | 2.5; 5.9 | 3; 18 | late for 2494 |
+| burst slow | main | 1.00 | 26.55 | 775 | 102 | 408 | 107 | 284 | 0.06 | 2.2 | 28 | 2.2; 4.5 | 2; 15 | late for 2799 |
+| burst | 0.2.0 | 1.00 | 46.00 | 718 | 6104 | 492 | 107 | 237 | 0.03 | 2.5 | 28 | 2.6; 6.9 | 4; 46 | late for 4548 |
+| burst | main | 1.00 | 24.29 | 579 | 185 | 492 | 105 | 284 | 0.05 | 2.2 | 28 | 2.4; 5.1 | 4; 13 | late for 2537 |
+| burst | 0.2.0 | 1.00 | 30.67 | 683 | 18 | 628 | 105 | 236 | 0.04 | 2.1 | 30 | 2.4; 5.8 | 3; 22 | late for 3239 |
+| burst | main | 1.00 | 38.56 | 670 | 34 | 477 | 108 | 293 | 0.06 | 2.1 | 28 | 2.5; 5.9 | 2; 29 | late for 3948 |
+| burst | 0.2.0 | 1.00 | 47.90 | 706 | 491 | 481 | 106 | 235 | 0.04 | 2.0 | 28 | 2.6; 6.4 | 3; 24 | late for 5115 |
+| burst | main | 1.00 | 29.68 | 673 | 3065 | 451 | 106 | 288 | 0.05 | 2.1 | 28 | 2.7; 7.3 | 4; 35 | late for 3119 |
+| plastic minute | main | 1.04 | 88.29 | 2365 | 1466 | 174 | 175 | 350 | 0.09 | 3.0 | 38 | 2.4; 5.7 | 3; 19 |  |
+| mammal minute | main | 1.02 | 94.17 | 1670 | 1644 | 451 | 109 | 244 | 0.01 | 2.7 | 26 | 2.1; 4.4 | 2; 15 |  |
+| cerebellar minute | main | 1.13 | 90.33 | 7963 | 3020 | 4567 | 103 | 217 | 0.04 | 2.6 | 21 | 2.5; 6.8 | 3; 24 |  |
+| sleep | 0.2.0 | 2.73 | 99.71 | 4138 | 281 | 339 | 227 | 902 | 0.00 | 17.9 | 38 | 3.2; 7.6 | 6; 30 |  |
+| sleep | main | 2.44 | 99.58 | 3443 | 43 | 823 | 207 | 704 | 0.03 | 8.0 | 36 | 3.2; 8.1 | 5; 44 |  |
+| lab noreader | 0.2.0 | 1.00 | 0.02 | 1 | 811 | 115 | 87 | 184 | 0.00 | 2.6 | 22 | 2.3; 4.8 | 2; 27 |  |
+| lab noreader | main | 1.00 | 0.01 | 0 | 79 | 54 | 86 | 193 | 0.00 | 2.1 | 22 | 2.1; 3.8 | 2; 17 |  |
+| lab noreader | seats | 1.00 | 1.37 | 9 | 27 | 107 | 87 | 203 | 0.01 | 3.1 | 22 | 2.2; 4.7 | 2; 16 |  |
+| lab noreader | 0.2.0 | 1.00 | 0.00 | -4 | 2 | 94 | 85 | 148 | 0.00 | 2.2 | 20 | 2.2; 4.3 | 2; 11 |  |
+| lab noreader | main | 1.00 | 0.12 | 4 | 546 | 126 | 88 | 197 | 0.00 | 2.2 | 22 | 2.2; 4.6 | 2; 25 |  |
+| lab noreader | seats | 1.00 | 0.00 | -2 | 6 | 88 | 87 | 200 | 0.00 | 2.3 | 22 | 2.0; 4.0 | 1; 17 |  |
+| lab noreader | 0.2.0 | 1.00 | 0.23 | 8 | 258 | 105 | 85 | 150 | 0.00 | 2.1 | 20 | 2.2; 4.5 | 2; 19 |  |
+| lab noreader | main | 1.00 | 0.00 | -3 | 1 | 90 | 89 | 200 | 0.00 | 2.1 | 22 | 2.2; 4.1 | 2; 8 |  |
+| lab noreader | seats | 1.00 | 0.00 | -0 | 793 | 105 | 89 | 199 | 0.00 | 2.2 | 22 | 2.2; 4.6 | 2; 26 |  |
+
+## What the four sets showed
+
+- **Single pairs mislead.** The third set's 0.07% of late ticks against 18% looked like a great gain. In six pairs here the two builds are level on `lab`, and on its replay.
+- **The gains that repeat** are `lab --plastic`, `cerebellar`, the first tick, and the worst lateness of a sound burst. `tight` gains a little. `mammal` and the hurt bursts are within the noise.
+- **Short runs flatter.** All three brains that kept pace for 4 s fell behind in a minute. Each began nearly on time, and lost from 3 to 15 s in. Nodes were called too slow and came back in turn,
+  and in `mammal` and `cerebellar` most late ticks were blamed on one loop of links while over ten machines stood idle. The controller compares twins' computing, so it does not see a loop whose links are slow on both sides. That is a guess from the reports, not a trace.
+- **Refused samples follow the rover's machine.** Main had more of them in most pairs, and I suspected its idle seats, which are the poorer machines. The last nine runs test that. Sorted by the share stolen from the rover's machine,
+  they refused 1 (0.8%), 2 (2.5%), 6 (3.9%), 27 (6.1%), 258 (11%), 79 (17%), 546 (25%), 793 (26%) and 811 (27%), whichever the build and the seats. But with a reader that machine was busier under main,
+  by about a quarter, and more was stolen from it. Why is not traced.
+- A `slow` node was not ten times slower. In the third set its cost only doubled.
+
+I meant to let the planner spare more bad machines on a set like the first. By its costs there the work fits no fewer than 28 to 30 nodes, and no later set was as noisy, so the change could not be measured and was not made.

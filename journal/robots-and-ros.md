@@ -40,4 +40,4 @@ rclpy's experimental `EventsExecutor` took half the processor time a message and
 
 | Target | Figure |
 |---|---|
-| At most 2 ms at p99, at 500 Hz | Missed by designs 1 (3.3 to 4.8 ms) and 2 (3.2 to 7.1 ms). Design 4 has not been timed on an idle machine |
+| At most 2 ms at p99, at 500 Hz | Missed by designs 1 (3.3 to 4.8 ms) and 2 (3.2 to 7.1 ms). Design 4 misses too, with 2.57, 2.23 and 2.53 ms on an idle Zen 5, where the bare echo took 1.45, 0.85 and 1.10 |
