@@ -133,8 +133,10 @@ def test_a_stop_early_in_a_resume_keeps_the_steps_from_before_the_crash(cli):
     lab = stall_behind_returned_steps(cli, 500_000)
     lab.cut_power()
     lab.start()
+    # It is over 10 if a third node got the cortex before both of its holders were paused.
+    saved = cli.status("run")["saved_ticks"]
     cli.start("resume", "run")
-    cli.wait_for_saved("run", 11)
+    cli.wait_for_saved("run", min(max(saved, 10) + 1, 2000))
     cli("stop", "run")
     with promise():
         assert cli.status("run")["saved_ticks"] == 2000
