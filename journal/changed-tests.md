@@ -185,3 +185,5 @@ The two tests whose stop waits for the holders wake the command first, so it sti
 The job's stop now begins while the command is paused.
 
 The tests in `test_idle_holders` need a live `resume`, so they cannot pause it. They would race only if the test or an election stalled for 5 s or more.
+
+`test_a_stop_early_in_a_resume_keeps_the_steps_from_before_the_crash` is as strict after 060b5c10: it waits for a save beyond the crash's, 11 as before when that was 10, and the stop must still succeed with exactly 2,000 ticks saved.
