@@ -313,7 +313,8 @@ std::string Participant::trouble() const {
 }
 
 void Participant::report() {
-  const std::size_t most_blocks = reporter_.most_blocks(copies_.size());
+  constexpr std::size_t kBlocksInAReport = 8192;
+  const std::size_t most_blocks = kBlocksInAReport / std::max<std::size_t>(copies_.size(), 1);
   msg::Report report{.trouble = trouble()};
   for (const auto& [module, copy] : copies_) {
     if (copy.held()) report.copies.push_back(copy.report(most_blocks));

@@ -167,30 +167,8 @@ bool Reporter::due(Tick synced) {
   const bool step_synced =
       context_.run->options.lockstep && synced_ >= progress.stepped() && synced_ > progress.saved;
   if (step_synced && (pressing_ || reported_saved_ != progress.saved)) return true;
-  return context_.reached(reported_ + gap()) || (pressing_ && context_.reached(pressed_ + kLeastReportGap));
-}
-
-// A node that has never been answered is still joining, and must not hold back.
-Nanos Reporter::answer_overdue_at(Nanos time) const {
-  if (!informed_ || context_.progress.phase != Phase::kRunning || unacknowledged_.empty()) return 0;
-  return time - unacknowledged_.front() - patience_ - 2 * context_.run->options.link_jitter;
-}
-
-// Members that cannot read reports as fast as they come answer ever later. Their own messages wait in the
-// same queues, so without fewer reports they would soon be unable to elect a leader.
-Nanos Reporter::gap() const {
-  if (const Nanos eased = answer_overdue_at(reported_) / 4; eased > kReportGap)
-    return std::min(eased, kLongBreak);
-  return context_.now < hurries_until_ ? kReportGap / 3 : kReportGap;
-}
-
-// Such members also save rarely, which would make reports longer still.
-std::size_t Reporter::most_blocks(std::size_t copies) const {
-  constexpr std::size_t kUsualBlocks = 8192;
-  constexpr std::size_t kBlocksWhileOverdue = 256;
-  const std::size_t blocks =
-      answer_overdue_at(context_.now) < kLongBreak ? kUsualBlocks : kBlocksWhileOverdue;
-  return blocks / std::clamp<std::size_t>(copies, 1, blocks / 2);
+  return context_.reached(reported_ + (context_.now < hurries_until_ ? kReportGap / 3 : kReportGap)) ||
+         (pressing_ && context_.reached(pressed_ + kLeastReportGap));
 }
 
 NodeId Reporter::choose_relay() {

@@ -25,8 +25,6 @@ class Reporter {
 
   // Whether a report is due. `synced` is as in msg::Reports, for this node alone.
   bool due(Tick synced);
-  // How many blocks the next report may name for each of so many copies.
-  std::size_t most_blocks(std::size_t copies) const;
   // Adds what concerns the node as a whole.
   void send(msg::Report report);
 
@@ -45,8 +43,6 @@ class Reporter {
   void set_clock(NodeId from, const msg::Bulletin& bulletin);
   void take(const msg::Notice& notice);
   void shun_relay();
-  Nanos answer_overdue_at(Nanos time) const;
-  Nanos gap() const;
   NodeId choose_relay();
   void count_usage();
   void note_load(const msg::Report& report);

@@ -116,26 +116,6 @@ TEST_F(Relayed, LeavesItsRelayAndReportsAtOnceWhenTheLeaderMissesIt) {
   EXPECT_NE(report(0), kRelay);
 }
 
-TEST_F(Relayed, ReportsLessWhileAnswersAreLongOverdue) {
-  context.progress.phase = Phase::kRunning;
-  const auto reports_in = [&](Nanos time) {
-    int reports = 0;
-    run_for(time, [&] {
-      if (!reporter.due(kMaxTick)) return;
-      reporter.send({});
-      ++reports;
-    });
-    return reports;
-  };
-  report(0);
-  reports_in(2 * kSecond);
-  EXPECT_EQ(reports_in(3 * kSecond), 10);
-  EXPECT_EQ(reporter.most_blocks(64), 4);
-  report(0);
-  EXPECT_EQ(reporter.most_blocks(64), 128);
-  EXPECT_GE(reports_in(8 * kReportGap), 8);
-}
-
 TEST_F(Relayed, DoesNotFollowARelayWhoseOwnClockIsInDoubt) {
   context.progress.clock = 1;
   const auto answer = [&](Nanos error, Nanos transit) {
