@@ -62,13 +62,16 @@ def test_a_stop_from_outside_keeps_every_step_of_a_robot_that_steps_on(cli, with
 
 def signal_command(number):
     """While the run's command is paused, it cannot recompute the cortex and get the steps saved after all."""
+    # One that has yet to see the run start would count its pause as the members' silence.
+    wait_until(Path("run/startup.json").exists, "the command has seen the run start")
     os.kill(int(json.loads(Path("run/run.json").read_text())["options"]["made_by_pid"]), number)
 
 
 def test_a_stop_that_cannot_save_returned_steps_fails(cli):
     lab = Lab(cli, 5).start()
     model = motor_before_cortex(1000, motor_on=["n0", "n1"], cortex_on=["n3", "n4"])
-    with myelin.start(model, "run", 1000, pace="lockstep", cluster=lab.file) as job, job.connect() as run:
+    job = myelin.start(model, "run", 1000, pace="lockstep", cluster=lab.file)
+    with job.connect() as run:
         run.step(10)
         assert run.saved() == 10
         signal_command(signal.SIGSTOP)
@@ -76,16 +79,14 @@ def test_a_stop_that_cannot_save_returned_steps_fails(cli):
             lab.signal(signal.SIGSTOP, 3, 4)
             run.step(490)
             stop = attempt(cli, "stop", "run")
-            # If the command ended before the job's stop, leaving the block would raise the failure again.
-            stopping = in_background(job.stop)
-            wait_until(lambda: job._stopped, "the job has begun to stop")
         finally:
             signal_command(signal.SIGCONT)
         with promise():
             assert stop.returncode == 1
             assert "could not save the steps that had returned, up to tick 500" in stop.stderr
+        wait_until(job.done, "the command has heard of the end")
         with pytest.raises(myelin.RunError, match="could not save the steps"):
-            stopping.result(PATIENCE_S)
+            job.stop()
     lab.signal(signal.SIGCONT, 3, 4)
     cli("resume", "run", "--ticks", 500)
 
