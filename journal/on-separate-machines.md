@@ -234,3 +234,9 @@ The runs without a note were not replayed. `seats` is main without its preferenc
 - A `slow` node was not ten times slower. In the third set its cost only doubled.
 
 I meant to let the planner spare more bad machines on a set like the first. By its costs there the work fits no fewer than 28 to 30 nodes, and no later set was as noisy, so the change could not be measured and was not made.
+
+## The question for the fifth set
+
+The hosts' logs of the fourth set show machines that were bad for 20 to 60 s, while good ones stood idle. A distant node is replaced only after 8 s without any change of placement, which a late run seldom has.
+Does a quicker rule, or less traffic without reserves, keep the uneven brains on time? What does `lab` do over 5 minutes, with the reader away from the rover, and beside the first working commit?
+And do two copies, or fewer machines, make the multi-area model faster? All of these turn on the stalls of real machines.
