@@ -71,7 +71,7 @@ A model that wrote none of them read every changed line of the fault, regression
 | `unreadable_input_log_blocks_resume` | No: its control had the option too. It has none again |
 | `ends_matrix` | Yes, its judge is unchanged. Of 100 fresh situations 2 fail: one member given up, a second retired, the third away, and an old folder. A reader then gets the earlier end with status 0. By the rule those are two losses |
 
-`tests/faults/promises.md` only gained a row. `docs/promises.md` is weaker in three places, apart from `--without`: no marker after the end, events after the end beside an old disk and an absent member,
+`tests/faults/promises.md` only gained a row. `docs/operations/promises.md` is weaker in three places, apart from `--without`: no marker after the end, events after the end beside an old disk and an absent member,
 and a log that has lost just its last records, which file times sometimes showed.
 
 ## Verdicts on the last changes, up to d0f9c72
@@ -86,7 +86,7 @@ Another model that wrote none of them read the later changes and the last review
 | [A reader past the saved mark](bugs/a-reader-finds-a-commit-first.md) | Yes. It applies only without a leader, the synced disks must show the save, and the run may then not end before it, which is a new check |
 | `test_a_member_answers_while_it_applies_a_large_log` | Yes, with `--without` as the rule orders. No `stop` prints "did not answer" any more, so that half of the assertion is idle. The same condition is now a refusal, which its status 0 excludes |
 | `found_halfway`, and the entries owed to a reader of a halted run | Stricter, with nothing taken away |
-| The entries that `verify` owes | As strict as at 7f0c310, and **it fails**: in `--commands` seeds 6222459 and 6244484, `verify` passes with every tick but without two entries. They were logged after the end, and one member is off and another set back. The judge stays, since [a pass promises](../docs/reading.md#verify) every entry on two machines and allows the next loss |
+| The entries that `verify` owes | As strict as at 7f0c310, and **it fails**: in `--commands` seeds 6222459 and 6244484, `verify` passes with every tick but without two entries. They were logged after the end, and one member is off and another set back. The judge stays, since [a pass promises](../docs/guide/reading.md#verify) every entry on two machines and allows the next loss |
 | Folders and files set back in the plain simulation | Wider, with the same judges. The older kinds are drawn less often: an empty or damaged disk in a quarter of the losses each, and a whole old disk in an eighth, where each had a third. Old seeds draw other faults now |
 | The exact end of simulated runs with own cells | Yes: it touches only the new range of seeds |
 | `test_stops_in_lock_step` | Stricter: the robot dies without closing, and the outside `stop` alone must end the run |

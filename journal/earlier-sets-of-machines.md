@@ -23,13 +23,13 @@ The goals are at most 0.1% of ticks late and none over 10 ms for 5 minutes, on 1
 | messages a tick | 194 | 221 | 217 |
 | blocks that only one copy computed | none | 0.1% | 0.1% |
 
-So it keeps pace on all three, and **misses** the goals on noisy machines. Only the second run was compared with a replay and four readers, and all were equal. The first was of a trial build: it had no [reserves](../docs/moving-modules.md#reserves), which take
+So it keeps pace on all three, and **misses** the goals on noisy machines. Only the second run was compared with a replay and four readers, and all were equal. The first was of a trial build: it had no [reserves](../docs/operations/moving-modules.md#reserves), which take
 3 cores, and moved no slow node's modules. In the third, all three members of the input log also computed, and half of the late ticks waited for them.
 
 Late ticks come in spells, while several machines stall at once. Version 0.1.0 falls behind on such sets, at 1.3 to 1.6 s a second on about 145 cores.
-The first tick comes after 2 s once a model's costs are known. Until then, the [trial](../docs/costs.md#the-trial) comes first. An unpaced replay takes 0.76 to 0.82 s a second, so lost time comes back at about a fifth of a ms a tick.
+The first tick comes after 2 s once a model's costs are known. Until then, the [trial](../docs/operations/costs.md#the-trial) comes first. An unpaced replay takes 0.76 to 0.82 s a second, so lost time comes back at about a fifth of a ms a tick.
 
-| A [hop](../docs/tick-path.md#where-a-hops-time-goes) on the third set, in ms | Median node | Slowest node | Floor |
+| A [hop](../docs/internals/tick-path.md#where-a-hops-time-goes) on the third set, in ms | Median node | Slowest node | Floor |
 |---|---|---|---|
 | holding | 0.003 | 0.005 | 0 |
 | half a round trip | 1.5 | 4.4 | 0.85 |
@@ -44,7 +44,7 @@ One run of the full `lab` each, of 16 to 20 s. The machine computes a tight loop
 |---|---|---|
 | frozen for good | 1 ms late | 0.25 s |
 | the same, with `--no-reserves` | 6 ms late | 0.99 s |
-| slowed by eight busy loops, and [replaced](../docs/moving-modules.md#failed-and-slow-nodes) | none is late | 0.17 s |
+| slowed by eight busy loops, and [replaced](../docs/operations/moving-modules.md#failed-and-slow-nodes) | none is late | 0.17 s |
 
 ## Other models
 

@@ -42,7 +42,7 @@ Each new check has a doctored history that it must catch; there are 28. The test
 | Longer waits and fewer seeds in sanitized builds (1f6e86c) | Yes: ordinary builds are unchanged, and only the time after which a wait counts as a hang grows | |
 | Placement: the ten brains' nodes have 2 to 6 modules, not 4 (550eb43) | No. Uneven filling is meant, but the plan has 3 to 5, and nothing held `--even` to 4 | Exactly 4 with `--even`, 3 to 5 without, and no node mixes two brains |
 | Placement: 2 ms links use at most 20 nodes, not 18 (550eb43) | No, but the planner now stops at exactly 20, so the bound cannot be tighter | A new test holds the reason: those 20 must be over 5% faster than all 40 (1.32 against 1.49 ms a tick) |
-| Placement: work within 12% of each node's share is checked with `--even` only (550eb43) | No: the default had no bound left, and is up to 25% over | The default must be within 15% with 10 ms links (it reaches 13%), and at most 30% over with tight ones. `docs/placement.md` now says so |
+| Placement: work within 12% of each node's share is checked with `--even` only (550eb43) | No: the default had no bound left, and is up to 25% over | The default must be within 15% with 10 ms links (it reaches 13%), and at most 30% over with tight ones. `docs/operations/placement.md` now says so |
 | Placement: the mirror is checked with `--even` only, after expecting 7 pairs of 10 for a while (44846b8, 550eb43) | No, and needlessly | As at `first-working` again |
 | Placement: a range for `batch_ticks` in place of its table (0d61c74) | No: a constant 1 would have passed | The table is back, for the present rule, beside the range |
 | Placement: a loop keeps time at 2.2 ms one way, not 2.3 (f6c06c9) | No, and needlessly: the verdict turns at 2.41 | 2.3 again |
@@ -61,7 +61,7 @@ Each new check has a doctored history that it must catch; there are 28. The test
 | | finding | outcome |
 |---|---|---|
 | 1 | Under overload, each take-over of the input log called another node too slow and moved modules: up to 5 times a second, where the manual says 10 s. One test never became whole | 52f462e keeps the verdict in the ledger |
-| 2 | A trailing copy saves its twin's blocks, so those ticks are published after one computation | stated among the limits in `docs/promises.md` |
+| 2 | A trailing copy saves its twin's blocks, so those ticks are published after one computation | stated among the limits in `docs/operations/promises.md` |
 | 3 | A sample that arrives after the run's end still gets a late marker, which a reader that has ended does not see | The answer and the log agree, so the test was wrong: the last reader now waits for the sensors |
 | 4 | `test_the_run_waits_for_a_paused_module_and_reports_the_overruns` saw no wait: it had paused both holders at tick 160, and in the first 256 ticks a new holder recomputes a module from its senders. Every check of that history passed | The test was wrong. It now pauses after 500 ticks, with the same limits |
 

@@ -73,7 +73,7 @@ A fixed range of targets for each thread was not built. Cores with a busy siblin
 
 ## Targets
 
-Ratios are of medians of real runs of 80e65ec9, in turn with 0.2.0 on a quiet Zen 3. [The manual](../docs/learning.md#speed) has the times. The other three rules ran there at a quarter of the size only.
+Ratios are of medians of real runs of 80e65ec9, in turn with 0.2.0 on a quiet Zen 3. [The manual](../docs/guide/learning.md#speed) has the times. The other three rules ran there at a quarter of the size only.
 The Zen 5's ratios are of the engine alone, and did not carry over: 0.2.0's scalar loop is much slower on the busy machine.
 
 | Target | Figure | Designs, for a miss |

@@ -34,7 +34,7 @@ The record waits for the transfer. A tick is saved only with its state on two di
 
 ## Numbers
 
-One machine of 32 cores under a load of 45 to 80; `docs/pages.md` has the method and the failover.
+One machine of 32 cores under a load of 45 to 80; `docs/internals/pages.md` has the method and the failover.
 
 | a holder's peak, MB, at 4 Hz | before a failure | through it |
 |---|---|---|

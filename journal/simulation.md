@@ -93,7 +93,7 @@ no proof: twice as many, on slightly later code, found four more faults.
 | b596863 | 10 | A finished run could not be read from disks that lacked its last log entry, because only that entry had the digests. | The final progress carries them. |
 | | | **A saved tail could be lost.** After damage, a node held a chain far ahead of the mark, gave it up and fetched an earlier one. Recovery then preferred the chain that reached furthest. | It prefers the one written last. |
 | | | A leader counted the support of a member that could no longer be admitted. It never resigned, so nobody vouched. | Such a member does not count. |
-| | | A member's disk failed, and another's was emptied before the replacement was admitted. | None: that is the window that `docs/input-log.md` states. The seed's timing has since shifted. |
+| | | A member's disk failed, and another's was emptied before the replacement was admitted. | None: that is the window that `docs/internals/input-log.md` states. The seed's timing has since shifted. |
 | bf46fa9 | 3 | Ticks were saved on the last report of a dead node and a substitute, and so had one living copy. | Silent nodes do not count. |
 | cecc253 | 2 | below | |
 

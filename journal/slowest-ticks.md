@@ -129,7 +129,7 @@ The first set's other runs with a replay: five faults in 80 s had 0.029% of tick
 These figures are of 0.1.0. **Each row is one run**, and its record equals its replay's. The readers have a machine of their own.
 The 40 *quiet* machines lost under 0.1% of their processor time to their hosts. Their own round trip was 0.8 to 1.0 ms, so
 delay was added. The 40 *busy* ones lost up to 11%, and differed widely in speed. The quiet runs are of 5ffa26c and the busy ones of about e357e7e, so
-both precede the [building aside](../docs/transport.md#threads-of-a-node) of a substitute's modules.
+both precede the [building aside](../docs/internals/transport.md#threads-of-a-node) of a substitute's modules.
 
 | Model, at full size | Machines | Readers | Length | Round trip, ms | Ticks late | Worst, ms | In the rover | Readable at p99.9, ms | Samples refused; most in a row | Messages a tick | Cores |
 |---|---|---|---|---|---|---|---|---|---|---|---|
@@ -165,7 +165,7 @@ and the slow member.
 |---|---|---|
 | 400 modules on 200 machines: at most 1% late | 3.7%, and too many samples refused. With that many machines the tunnel stalls for 7 to 15 ms every 2 s, also for a bare ping, and the late ticks have that period. One brain on 20 of the same machines had 1.9% | **missed** |
 | no node's messages or memory over twice those of one brain | 12.0 against 9.5 messages a tick, and 62 against 39 MB | met |
-| a day: constant memory, and 2 bytes a spike | see [long runs](../docs/performance.md#long-runs) | met for 3.6 million ticks |
+| a day: constant memory, and 2 bytes a spike | see [long runs](../docs/operations/performance.md#long-runs) | met for 3.6 million ticks |
 
 ## Margins
 

@@ -1,5 +1,5 @@
 /*
- * Agreement in the input log, with take-over, lost disks and one change of members. docs/input-log.md
+ * Agreement in the input log, with take-over, lost disks and one change of members. docs/internals/input-log.md
  * describes the protocol. check.sh sets the bounds (BALLOTS <= 3, ENTRIES <= 2, CHANGE <= 1, LOSSES) and
  * plants the faults. founding.pml has the generations. With START_CHANGED the search begins where the change has just been committed.
  * SUPPORT also checks which members a leader may count on.

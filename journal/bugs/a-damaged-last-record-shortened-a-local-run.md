@@ -5,4 +5,4 @@
 **Cause.** That log passed for undamaged, so the entry seemed to be on one of three logs, and so uncommitted.
 
 **Fix.** Readers take the newest log whole if a member's file ends in a record that no interrupted write explains.
-A file that has just lost its end still looks like one that never had it. [The limits](../../docs/promises.md#the-limits) say so.
+A file that has just lost its end still looks like one that never had it. [The limits](../../docs/operations/promises.md#the-limits) say so.

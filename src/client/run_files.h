@@ -1,4 +1,4 @@
-// The names in a run's folder, whose contents docs/operations.md lists.
+// The names in a run's folder, whose contents docs/operations/clusters.md lists.
 #pragma once
 
 #include <array>

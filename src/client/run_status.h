@@ -7,8 +7,8 @@
 
 namespace myelin {
 
-// What `myelin status --json` prints; docs/reading.md lists the fields. Silent nodes are no error: if none
-// answers, the phase is "unknown".
+// What `myelin status --json` prints; docs/guide/reading.md lists the fields. Silent nodes are no error: if
+// none answers, the phase is "unknown".
 nlohmann::ordered_json run_status(const RunFolder& folder);
 
 // The same from a view that has been surveying, at a local time. It reads no disk, so without a leader the

@@ -1,5 +1,5 @@
 // The protocol of one member. member.cpp has what every role does, election.cpp how a ballot begins, and
-// replication.cpp how its entries spread. docs/input-log.md gives the reasons why it is safe.
+// replication.cpp how its entries spread. docs/internals/input-log.md gives the reasons why it is safe.
 #pragma once
 
 #include <map>

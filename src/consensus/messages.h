@@ -1,4 +1,4 @@
-// What members send and store. docs/input-log.md explains the protocol.
+// What members send and store. docs/internals/input-log.md explains the protocol.
 #pragma once
 
 #include <algorithm>

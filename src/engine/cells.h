@@ -1,4 +1,4 @@
-// The state of a module's neurons, and the constants that advance it. docs/cells.md has the equations.
+// The state of a module's neurons, and the constants that advance it. docs/guide/cells.md has the equations.
 #pragma once
 
 #include <array>

@@ -16,7 +16,7 @@
 namespace myelin {
 
 // Rises whenever any model could give other bits. A run keeps its version, and so do its replays and forks.
-// docs/formats.md lists what the versions differ in.
+// docs/internals/formats.md lists what the versions differ in.
 inline constexpr std::uint32_t kNumericsVersion = 3;
 inline bool knows_numerics(std::uint32_t version) { return version >= 1 && version <= kNumericsVersion; }
 

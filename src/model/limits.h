@@ -1,4 +1,4 @@
-// What a model may hold. docs/model.md states each of these.
+// What a model may hold. docs/guide/model.md states each of these.
 #pragma once
 
 #include <limits>

@@ -1,4 +1,4 @@
-// How a projection's synapses change. docs/model.md has the equations.
+// How a projection's synapses change. docs/guide/model.md has the equations.
 #pragma once
 
 #include <array>

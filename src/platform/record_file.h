@@ -1,4 +1,5 @@
-// The framing of every stored file: a header, then checksummed records. docs/formats.md has the bytes.
+// The framing of every stored file: a header, then checksummed records. docs/internals/formats.md has the
+// bytes.
 #pragma once
 
 #include <memory>

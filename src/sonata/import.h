@@ -1,4 +1,4 @@
-// Turns a SONATA network of point neurons into a model. docs/import.md has the rules.
+// Turns a SONATA network of point neurons into a model. docs/guide/import.md has the rules.
 #pragma once
 
 #include <filesystem>

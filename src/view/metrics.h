@@ -4,7 +4,7 @@
 
 namespace myelin {
 
-// In Prometheus's text format; docs/view.md lists them. Figures that no node has told are left out.
+// In Prometheus's text format; docs/guide/view.md lists them. Figures that no node has told are left out.
 std::string metrics_text(const Watcher::Snapshot& snapshot, std::uint64_t bytes_read);
 
 }  // namespace myelin

@@ -13,7 +13,7 @@ from harness import REPOSITORY
 @pytest.mark.parametrize("page", ["python.md", "pynn.md", "files.md", "experiments.md", "robots.md"])
 def test_a_pages_examples_run_in_order(cli, monkeypatch, page):
     monkeypatch.setenv("PATH", f"{cli.program.parent}:{os.environ['PATH']}")
-    blocks = re.findall(r"^```(\w+)\n(.*?)^```", (REPOSITORY / "docs" / page).read_text(), re.M | re.S)
+    blocks = re.findall(r"^```(\w+)\n(.*?)^```", (REPOSITORY / "docs/guide" / page).read_text(), re.M | re.S)
     steps = [
         code if language == "python" else f"subprocess.run({code!r}, shell=True, check=True)"
         for language, code in blocks

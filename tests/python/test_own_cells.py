@@ -76,7 +76,7 @@ def test_a_nan_fails_only_the_runs_that_reach_it(tmp_path):
 
 
 def test_the_manuals_example_can_be_checked_and_fires(tmp_path, cli):
-    page = (Path(__file__).parents[2] / "docs" / "own-cells.md").read_text()
+    page = (Path(__file__).parents[2] / "docs/guide" / "own-cells.md").read_text()
     file = tmp_path / "model.toml"
     file.write_text(re.search(r"```toml\n(.*?)```", page, re.DOTALL)[1])
     cli("check", file, "--threads", 1)

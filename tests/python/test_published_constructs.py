@@ -1,4 +1,4 @@
-"""The less obvious ways in which docs/published-models.md says that a model's parts can be written."""
+"""The less obvious ways in which docs/guide/published-models.md says that a model's parts can be written."""
 
 import myelin
 import numpy as np

@@ -12,7 +12,7 @@ from harness import PATIENCE_S, REPOSITORY
 
 def follow(cli, name):
     path = os.pathsep.join([str(cli.program.parent), str(Path(sys.executable).parent), os.environ["PATH"]])
-    page = (REPOSITORY / "docs" / name).read_text()
+    page = (REPOSITORY / "docs/guide" / name).read_text()
     printed = []
     for language, text in re.findall(r"^```(\w*)\n(.*?)^```$", page, re.MULTILINE | re.DOTALL):
         if language == "sh":

@@ -259,7 +259,7 @@ def build_the_manuals_robot():
     source = Path(
         re.search(r"^CMAKE_HOME_DIRECTORY:\w+=(.*)", (BUILD / "CMakeCache.txt").read_text(), re.M)[1]
     )
-    manual = (source / "docs" / "client.md").read_text()
+    manual = (source / "docs/guide" / "client.md").read_text()
     includes, loop = re.search(r"```cpp\n((?:#include.*\n)+)((?s:.*?))```", manual).groups()
     sense = "std::vector<float> sense(const std::vector<float>& v) { return std::vector(32, v[0] / 1000); }"
     Path("robot.cpp").write_text(f"{includes}{sense}\nint main() {{{loop}}}\n")

@@ -122,7 +122,7 @@ def test_a_local_run_is_recomputed_and_extended(cli):
 
 
 def change_seed(setup, old, new):
-    """In the file's only record, whose hash is set to match. See docs/formats.md."""
+    """In the file's only record, whose hash is set to match. See docs/internals/formats.md."""
     xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
     xxh3.restype = ctypes.c_uint64
     file = setup.read_bytes()

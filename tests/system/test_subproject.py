@@ -7,7 +7,7 @@ from harness import REPOSITORY
 
 
 def test_the_client_builds_inside_another_project(tmp_path):
-    manual = (REPOSITORY / "docs" / "client.md").read_text()
+    manual = (REPOSITORY / "docs/guide" / "client.md").read_text()
     lines = re.search(r"```cmake\n(.*?)```", manual, re.S)[1].replace("path/to/myelin", f'"{REPOSITORY}"')
     start = "cmake_minimum_required(VERSION 3.25)\nproject(robot CXX)\nadd_executable(robot robot.cpp)\n"
     (tmp_path / "CMakeLists.txt").write_text(start + lines)

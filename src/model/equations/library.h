@@ -1,4 +1,4 @@
-// Cells that any model may name without defining them. docs/cell-library.md describes each.
+// Cells that any model may name without defining them. docs/guide/cell-library.md describes each.
 #pragma once
 
 #include <string_view>

@@ -1,5 +1,5 @@
 // A cell that the model defines by equations. It is data: a graph of arithmetic, with no loops, calls or
-// addresses. docs/own-cells.md has the language.
+// addresses. docs/guide/own-cells.md has the language.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// One run through any commands, beside absent nodes and one loss at a time. See docs/testing.md.
+// One run through any commands, beside absent nodes and one loss at a time. See docs/internals/testing.md.
 #pragma once
 
 #include <filesystem>

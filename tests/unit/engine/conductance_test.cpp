@@ -21,7 +21,7 @@ struct Case {
   double excitation;
   double inhibition;
   std::array<double, 2>
-      errors{};  // of the rate, in percent, at steps of 1 and 0.1 ms. docs/cells.md gives them
+      errors{};  // of the rate, in percent, at steps of 1 and 0.1 ms. docs/guide/cells.md gives them
 };
 
 void PrintTo(const Case& test, std::ostream* out) { *out << test.name; }

@@ -1,4 +1,4 @@
-// The rules of plasticity as docs/learning.md states them: one synapse, step by step, in long double,
+// The rules of plasticity as docs/guide/learning.md states them: one synapse, step by step, in long double,
 // with nothing put off, rounded or forgotten. It shares no code with the engine.
 #pragma once
 
