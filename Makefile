@@ -7,7 +7,7 @@ PYTEST_JOBS ?= $(shell echo $$(( (5 * $(JOBS) + 3) / 8 )))
 
 VENV := .venv/bin
 find_files = $(sort $(shell find $(wildcard $(1)) -type f \( $(2) \)))
-CPP_FILES = $(call find_files,src tests benchmarks python,-name '*.cpp' -o -name '*.h')
+CPP_FILES = $(call find_files,include src tests benchmarks python,-name '*.cpp' -o -name '*.h')
 PYTHON_SOURCE = $(call find_files,benchmarks python tools examples,-name '*.py')
 
 .PHONY: build build-tests demo test test-cpp test-spec test-python sanitize sanitize-address sanitize-thread

@@ -12,7 +12,7 @@ file(GLOB_RECURSE kernels CONFIGURE_DEPENDS src/*_kernels.cpp)
 
 # The simulation has the linker replace functions of these files, which works only between object files.
 set(wrapped
-  src/client/record_check.cpp src/client/roll_call.cpp src/consensus/member.cpp src/engine/module_engine.cpp
+  src/client/repair/record_check.cpp src/client/cluster/roll_call.cpp src/consensus/member.cpp src/engine/module_engine.cpp
   src/fork/node_disk.cpp src/launch/interrupts.cpp src/launch/model_costs.cpp src/node/joining.cpp
   src/platform/posix/interruption.cpp src/platform/posix/posix_host.cpp)
 

@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "bindings.h"
-#include "client/actuator_lookup.h"
-#include "client/figures.h"
+#include "client/actuators/actuator_lookup.h"
+#include "client/reports/figures.h"
 #include "rover/rover.h"
 #include "stream.h"
 

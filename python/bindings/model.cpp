@@ -3,9 +3,9 @@
 #include <cmath>
 
 #include "bindings.h"
-#include "client/figures.h"
-#include "client/fork_facts.h"
-#include "client/run_folder.h"
+#include "client/folder/run_folder.h"
+#include "client/reports/figures.h"
+#include "client/reports/fork_facts.h"
 #include "model/cells.h"
 #include "model/intervention.h"
 

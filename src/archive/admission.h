@@ -2,7 +2,7 @@
 #pragma once
 
 #include "archive/redundancy.h"
-#include "control/quorum.h"
+#include "control/founding/quorum.h"
 
 namespace myelin::archive {
 

@@ -1,8 +1,8 @@
 #include "archive/repair_units.h"
 
 #include "consensus/kept_log.h"
-#include "control/generation_files.h"
-#include "control/lineage.h"
+#include "control/founding/generation_files.h"
+#include "control/founding/lineage.h"
 #include "control/stored_run.h"
 #include "store/chunks.h"
 #include "store/kept_tails.h"

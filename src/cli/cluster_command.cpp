@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 #include "cli/stored_runs.h"
-#include "client/roll_call.h"
+#include "client/cluster/roll_call.h"
 #include "launch/added_nodes.h"
 #include "launch/drain.h"
 #include "launch/interrupts.h"

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "base/errors.h"
-#include "client/key_file.h"
+#include "client/cluster/key_file.h"
 
 namespace myelin {
 namespace {

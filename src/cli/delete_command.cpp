@@ -8,11 +8,11 @@
 #include "base/errors.h"
 #include "cli/own_files.h"
 #include "cli/run_id.h"
-#include "client/archive_survey.h"
-#include "client/cluster_file.h"
-#include "client/key_file.h"
-#include "client/run_folder.h"
-#include "client/run_hints.h"
+#include "client/cluster/archive_survey.h"
+#include "client/cluster/cluster_file.h"
+#include "client/cluster/key_file.h"
+#include "client/folder/run_folder.h"
+#include "client/folder/run_hints.h"
 
 namespace myelin {
 namespace {

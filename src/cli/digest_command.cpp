@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/reading_options.h"
-#include "client/record_digest.h"
+#include "client/reading/record_digest.h"
 
 namespace myelin {
 

@@ -3,9 +3,9 @@
 
 #include "base/errors.h"
 #include "cli/exporters.h"
-#include "client/later_nodes.h"
+#include "client/folder/later_nodes.h"
 #include "client/log_reader.h"
-#include "client/module_overruns.h"
+#include "client/reports/module_overruns.h"
 #include "model/intervention.h"
 
 namespace myelin {

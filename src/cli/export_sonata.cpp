@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 #include "cli/exporters.h"
-#include "client/fork_facts.h"
+#include "client/reports/fork_facts.h"
 #include "client/spike_reader.h"
 
 namespace myelin {

@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "client/cluster_file.h"
+#include "client/cluster/cluster_file.h"
 #include "placement/placement.h"
 #include "protocol/setup.h"
 

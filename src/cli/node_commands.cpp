@@ -7,8 +7,8 @@
 #include <CLI/Formatter.hpp>
 
 #include "cli/launch_options.h"
-#include "client/key_file.h"
-#include "client/run_folder.h"
+#include "client/cluster/key_file.h"
+#include "client/folder/run_folder.h"
 #include "launch/feeder.h"
 #include "launch/node_process.h"
 

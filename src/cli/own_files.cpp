@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "client/hung_disks.h"
+#include "client/folder/hung_disks.h"
 #include "launch/local_processes.h"
 #include "platform/posix/disk_watch.h"
 #include "platform/posix/posix_files.h"

@@ -6,7 +6,7 @@
 
 #include "base/errors.h"
 #include "cli/number_option.h"
-#include "client/figures.h"
+#include "client/reports/figures.h"
 
 namespace myelin {
 

@@ -5,7 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/reading_options.h"
-#include "client/run_report.h"
+#include "client/reports/run_report.h"
 
 namespace myelin {
 namespace {

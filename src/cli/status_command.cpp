@@ -6,7 +6,7 @@
 
 #include "base/errors.h"
 #include "cli/reading_options.h"
-#include "client/run_status.h"
+#include "client/reports/run_status.h"
 
 namespace myelin {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "base/errors.h"
 #include "cli/reading_options.h"
-#include "client/archive_survey.h"
-#include "client/key_file.h"
+#include "client/cluster/archive_survey.h"
+#include "client/cluster/key_file.h"
 #include "launch/node_queue.h"
 #include "store/layout.h"
 

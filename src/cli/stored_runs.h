@@ -1,7 +1,7 @@
 // `myelin cluster runs`.
 #pragma once
 
-#include "client/cluster_file.h"
+#include "client/cluster/cluster_file.h"
 
 namespace myelin {
 

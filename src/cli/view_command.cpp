@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 #include "cli/reading_options.h"
-#include "client/cluster_file.h"
+#include "client/cluster/cluster_file.h"
 #include "launch/interrupts.h"
 #include "launch/reserved_port.h"
 #include "model/wording.h"

@@ -2,13 +2,13 @@
 // programs. Nothing is sent outside poll(), so whoever calls a part must see that a poll follows.
 #pragma once
 
-#include "client/actuator_stream.h"
+#include "client/actuators/actuator_stream.h"
+#include "client/cluster/node_claims.h"
 #include "client/commands.h"
-#include "client/inspections.h"
-#include "client/leader_plea.h"
-#include "client/node_claims.h"
-#include "client/sensor_sender.h"
-#include "client/step_lease.h"
+#include "client/inputs/leader_plea.h"
+#include "client/inputs/sensor_sender.h"
+#include "client/repair/inspections.h"
+#include "client/steps/step_lease.h"
 
 namespace myelin {
 

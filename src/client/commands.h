@@ -1,7 +1,7 @@
 // The commands that start, resume and stop a run. Each is repeated until it has taken effect.
 #pragma once
 
-#include "client/cluster_view.h"
+#include "client/cluster/cluster_view.h"
 
 namespace myelin {
 

@@ -4,7 +4,7 @@
 #include <deque>
 #include <mutex>
 
-#include "client/stored_disks.h"
+#include "client/folder/stored_disks.h"
 
 namespace myelin {
 

@@ -6,12 +6,12 @@
 
 #include "base/default_float_mode.h"
 #include "base/errors.h"
+#include "client/cluster/key_file.h"
+#include "client/cluster/present_cluster.h"
 #include "client/disk_host.h"
-#include "client/key_file.h"
-#include "client/linked_copy.h"
-#include "client/present_cluster.h"
-#include "client/run_hints.h"
-#include "client/steady_look.h"
+#include "client/folder/linked_copy.h"
+#include "client/folder/run_hints.h"
+#include "client/folder/steady_look.h"
 #include "platform/posix/thread.h"
 
 namespace myelin {

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "client/client.h"
-#include "client/run_folder.h"
+#include "client/folder/run_folder.h"
 
 namespace myelin {
 

@@ -1,7 +1,7 @@
 // Decides how long a closing connection waits for its answers: for as long as the run gets on with them.
 #pragma once
 
-#include "client/cluster_view.h"
+#include "client/cluster/cluster_view.h"
 
 namespace myelin {
 

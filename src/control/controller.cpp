@@ -1,7 +1,7 @@
 #include "control/controller.h"
 
-#include "control/repair.h"
-#include "control/reserves.h"
+#include "control/repair/repair.h"
+#include "control/repair/reserves.h"
 
 namespace myelin {
 

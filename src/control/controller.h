@@ -1,8 +1,8 @@
 #pragma once
 
-#include "control/lead_planner.h"
-#include "control/rebalancer.h"
-#include "control/second_copies.h"
+#include "control/balancing/lead_planner.h"
+#include "control/balancing/rebalancer.h"
+#include "control/repair/second_copies.h"
 
 namespace myelin {
 

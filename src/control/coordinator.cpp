@@ -4,13 +4,13 @@
 #include <utility>
 
 #include "consensus/log_state.h"
-#include "control/draining.h"
-#include "control/losses.h"
-#include "control/member_repair.h"
+#include "control/health/time_outs.h"
+#include "control/input_log/padding.h"
 #include "control/notes.h"
-#include "control/padding.h"
+#include "control/repair/draining.h"
+#include "control/repair/losses.h"
+#include "control/repair/member_repair.h"
 #include "control/saving.h"
-#include "control/time_outs.h"
 
 namespace myelin {
 namespace {

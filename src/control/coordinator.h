@@ -1,13 +1,13 @@
 #pragma once
 
 #include "consensus/replicated_log.h"
-#include "control/bulletin_sender.h"
 #include "control/controller.h"
-#include "control/log_spread.h"
-#include "control/membership.h"
-#include "control/overrun_tracer.h"
+#include "control/health/seat_watch.h"
+#include "control/input_log/log_spread.h"
+#include "control/repair/membership.h"
+#include "control/reports/bulletin_sender.h"
+#include "control/reports/overrun_tracer.h"
 #include "control/returned_steps.h"
-#include "control/seat_watch.h"
 
 namespace myelin {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "control/failure_detector.h"
-#include "control/ledger.h"
+#include "control/health/failure_detector.h"
+#include "control/input_log/ledger.h"
 
 namespace myelin {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "control/tally.h"
+#include "control/reports/tally.h"
 #include "protocol/checks.h"
 
 namespace myelin {

@@ -1,8 +1,8 @@
 // The rule for the saved mark.
 #pragma once
 
-#include "control/failure_detector.h"
-#include "control/overrun_tracer.h"
+#include "control/health/failure_detector.h"
+#include "control/reports/overrun_tracer.h"
 
 namespace myelin {
 

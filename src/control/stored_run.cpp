@@ -4,9 +4,9 @@
 #include <mutex>
 
 #include "consensus/replicated_log.h"
-#include "control/describe_replica.h"
-#include "control/generation_files.h"
-#include "control/ledger.h"
+#include "control/founding/describe_replica.h"
+#include "control/founding/generation_files.h"
+#include "control/input_log/ledger.h"
 #include "protocol/checks.h"
 #include "store/chunks.h"
 #include "store/layout.h"

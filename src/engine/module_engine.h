@@ -3,15 +3,15 @@
 #include <atomic>
 #include <deque>
 
-#include "engine/band_states.h"
-#include "engine/delivery.h"
-#include "engine/fresh_input.h"
-#include "engine/interventions.h"
+#include "engine/cells/band_states.h"
+#include "engine/delivery/delivery.h"
+#include "engine/delivery/fresh_input.h"
+#include "engine/delivery/slice_input.h"
+#include "engine/inputs/interventions.h"
+#include "engine/inputs/source_sensors.h"
+#include "engine/inputs/stimuli.h"
 #include "engine/plasticity/learning.h"
 #include "engine/readout.h"
-#include "engine/slice_input.h"
-#include "engine/source_sensors.h"
-#include "engine/stimuli.h"
 
 namespace myelin::engine {
 

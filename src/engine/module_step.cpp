@@ -7,11 +7,11 @@
 // Several steps are taken in *rounds*. A round is as many steps as no spike of it can act in, so slices go
 // through it without meeting. Whatever must be done between steps for the whole module makes it one step.
 #include "base/errors.h"
-#include "engine/cell_kernels.h"
+#include "engine/cells/cell_kernels.h"
+#include "engine/cells/state_prefetch.h"
 #include "engine/module_engine.h"
 #include "engine/numerics.h"
 #include "engine/own/own_cells.h"
-#include "engine/state_prefetch.h"
 
 namespace myelin::engine {
 namespace {

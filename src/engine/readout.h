@@ -1,8 +1,8 @@
 // What a module reports besides its spikes: actuator values and probed variables.
 #pragma once
 
+#include "engine/delivery/fresh_input.h"
 #include "engine/engine.h"
-#include "engine/fresh_input.h"
 
 namespace myelin::engine {
 

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "client/fork_facts.h"
+#include "client/reports/fork_facts.h"
 #include "fork/inherited_log.h"
 
 namespace myelin {

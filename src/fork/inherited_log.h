@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "archive/fork_calls.h"
-#include "control/ledger.h"
+#include "control/input_log/ledger.h"
 
 namespace myelin {
 

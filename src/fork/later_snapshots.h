@@ -1,7 +1,7 @@
 #pragma once
 
+#include "client/reading/work_meter.h"
 #include "client/stream_reader.h"
-#include "client/work_meter.h"
 #include "store/snapshots.h"
 
 namespace myelin {

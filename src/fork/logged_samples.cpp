@@ -1,6 +1,6 @@
 #include "fork/logged_samples.h"
 
-#include "control/ledger.h"
+#include "control/input_log/ledger.h"
 
 namespace myelin {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/stream_reader.h"
-#include "control/intervention_book.h"
+#include "control/input_log/intervention_book.h"
 #include "realtime/track.h"
 
 namespace myelin {

@@ -2,7 +2,7 @@
 // no tick is computed again.
 #pragma once
 
-#include "engine/changed_weights.h"
+#include "engine/inputs/changed_weights.h"
 #include "fork/logged_samples.h"
 
 namespace myelin {

@@ -3,7 +3,7 @@
 #include <future>
 
 #include "archive/fork_calls.h"
-#include "client/run_folder.h"
+#include "client/folder/run_folder.h"
 
 namespace myelin {
 

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "base/codec.h"
-#include "client/key_file.h"
+#include "client/cluster/key_file.h"
 #include "fork/parent_record.h"
 #include "fork/recomputation.h"
 #include "model/list_pieces.h"

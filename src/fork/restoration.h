@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/errors.h"
-#include "client/work_meter.h"
+#include "client/reading/work_meter.h"
 #include "fork/node_disk.h"
 
 namespace myelin {

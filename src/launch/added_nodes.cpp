@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "client/key_file.h"
-#include "client/node_poller.h"
+#include "client/cluster/key_file.h"
+#include "client/cluster/node_poller.h"
 #include "launch/interrupts.h"
 #include "launch/this_machine.h"
 #include "store/layout.h"

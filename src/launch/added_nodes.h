@@ -1,7 +1,7 @@
 // Brings nodes that are new in the cluster file to the notice of those that are running.
 #pragma once
 
-#include "client/cluster_file.h"
+#include "client/cluster/cluster_file.h"
 #include "protocol/setup.h"
 
 namespace myelin {

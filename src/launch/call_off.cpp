@@ -3,7 +3,7 @@
 #include <fcntl.h>
 
 #include "base/text.h"
-#include "client/key_file.h"
+#include "client/cluster/key_file.h"
 #include "launch/node_round.h"
 #include "launch/this_machine.h"
 #include "platform/posix/descriptor.h"

@@ -2,8 +2,8 @@
 // before it: in a file which that holds in the run's folder, and on a cluster's nodes for one from elsewhere.
 #pragma once
 
-#include "client/cluster_view.h"
-#include "client/run_folder.h"
+#include "client/cluster/cluster_view.h"
+#include "client/folder/run_folder.h"
 
 namespace myelin {
 

@@ -6,9 +6,9 @@
 
 #include "archive/admission.h"
 #include "base/errors.h"
-#include "client/archive_survey.h"
-#include "client/key_file.h"
-#include "client/node_poller.h"
+#include "client/cluster/archive_survey.h"
+#include "client/cluster/key_file.h"
+#include "client/cluster/node_poller.h"
 #include "launch/added_nodes.h"
 #include "launch/interrupts.h"
 #include "launch/node_round.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/cluster_file.h"
+#include "client/cluster/cluster_file.h"
 
 namespace myelin {
 

@@ -9,7 +9,7 @@
 #include "base/errors.h"
 #include "client/connection.h"
 #include "client/log_reader.h"
-#include "client/open_ticks.h"
+#include "client/reading/open_ticks.h"
 #include "launch/local_processes.h"
 #include "launch/this_machine.h"
 

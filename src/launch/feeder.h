@@ -1,7 +1,7 @@
 // Gives a replay the inputs that another run logged.
 #pragma once
 
-#include "client/run_folder.h"
+#include "client/folder/run_folder.h"
 #include "protocol/state.h"
 
 namespace myelin {

@@ -8,9 +8,9 @@
 
 #include "base/errors.h"
 #include "client/chunk_reader.h"
+#include "client/cluster/renumbering.h"
 #include "client/connection.h"
-#include "client/renumbering.h"
-#include "client/stored_disks.h"
+#include "client/folder/stored_disks.h"
 #include "fork/snapshot_search.h"
 #include "launch/interrupts.h"
 #include "launch/partial_folder.h"

@@ -2,8 +2,8 @@
 // the record and the input log, all in chunks, and of the snapshots, with one more at the run's end.
 #pragma once
 
-#include "client/run_folder.h"
-#include "client/work_meter.h"
+#include "client/folder/run_folder.h"
+#include "client/reading/work_meter.h"
 
 namespace myelin {
 

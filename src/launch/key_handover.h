@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "client/cluster_file.h"
+#include "client/cluster/cluster_file.h"
 
 namespace myelin {
 

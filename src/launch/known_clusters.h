@@ -2,7 +2,7 @@
 // file that it names is only run if it is one of these.
 #pragma once
 
-#include "client/cluster_file.h"
+#include "client/cluster/cluster_file.h"
 
 namespace myelin {
 

@@ -1,7 +1,7 @@
 // Brings a run that no command is looking after to a state from which it can go on, or to its end.
 #pragma once
 
-#include "client/run_folder.h"
+#include "client/folder/run_folder.h"
 
 namespace myelin {
 

@@ -5,8 +5,8 @@
 
 #include "base/errors.h"
 #include "base/text.h"
-#include "client/cluster_file.h"
-#include "client/node_data.h"
+#include "client/cluster/cluster_file.h"
+#include "client/folder/node_data.h"
 #include "platform/posix/descriptor.h"
 #include "platform/posix/posix_files.h"
 

@@ -2,7 +2,7 @@
 // replay's feeder.
 #pragma once
 
-#include "client/run_folder.h"
+#include "client/folder/run_folder.h"
 #include "launch/child.h"
 #include "launch/reserved_port.h"
 

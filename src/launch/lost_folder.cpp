@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "client/cluster_file.h"
-#include "client/key_file.h"
+#include "client/cluster/cluster_file.h"
+#include "client/cluster/key_file.h"
 #include "launch/partial_folder.h"
 #include "protocol/messages.h"
 #include "store/layout.h"

@@ -4,9 +4,9 @@
 
 #include <thread>
 
-#include "client/certain_progress.h"
-#include "client/record_check.h"
-#include "control/losses.h"
+#include "client/reading/certain_progress.h"
+#include "client/repair/record_check.h"
+#include "control/repair/losses.h"
 #include "launch/interrupts.h"
 #include "launch/life_cycle.h"
 #include "launch/this_machine.h"

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/errors.h"
-#include "client/run_folder.h"
+#include "client/folder/run_folder.h"
 
 namespace myelin {
 

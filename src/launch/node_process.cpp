@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "client/key_file.h"
+#include "client/cluster/key_file.h"
 #include "launch/interrupts.h"
 #include "launch/own_cores.h"
 #include "launch/this_machine.h"

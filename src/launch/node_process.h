@@ -2,7 +2,7 @@
 
 #include <sys/types.h>
 
-#include "client/cluster_file.h"
+#include "client/cluster/cluster_file.h"
 
 namespace myelin {
 

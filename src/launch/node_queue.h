@@ -2,7 +2,7 @@
 // it by the same tickets, so there is no registry. Hanging up gives up the place and the nodes.
 #pragma once
 
-#include "client/node_poller.h"
+#include "client/cluster/node_poller.h"
 #include "placement/node_choice.h"
 
 namespace myelin {

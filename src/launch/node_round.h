@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "client/cluster_file.h"
+#include "client/cluster/cluster_file.h"
 #include "platform/posix/posix_host.h"
 #include "protocol/messages.h"
 

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "client/archive_survey.h"
-#include "client/key_file.h"
+#include "client/cluster/archive_survey.h"
+#include "client/cluster/key_file.h"
 
 namespace myelin {
 namespace {

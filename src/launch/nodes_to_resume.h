@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/run_folder.h"
+#include "client/folder/run_folder.h"
 #include "launch/node_queue.h"
 
 namespace myelin {

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/text.h"
-#include "control/quorum.h"
+#include "control/founding/quorum.h"
 
 namespace myelin {
 namespace {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "client/run_folder.h"
+#include "client/folder/run_folder.h"
 
 namespace myelin {
 

@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "base/errors.h"
-#include "client/run_folder.h"
+#include "client/folder/run_folder.h"
 
 namespace myelin {
 

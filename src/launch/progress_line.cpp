@@ -6,7 +6,7 @@
 
 #include <iostream>
 
-#include "client/figures.h"
+#include "client/reports/figures.h"
 #include "launch/this_machine.h"
 
 namespace myelin {

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
-#include "client/linked_copy.h"
-#include "client/node_data.h"
+#include "client/folder/linked_copy.h"
+#include "client/folder/node_data.h"
 #include "launch/local_processes.h"
 #include "platform/posix/disk_watch.h"
 

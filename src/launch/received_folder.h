@@ -1,7 +1,7 @@
 // A run's folder may come from anyone. It is data, and must not lead a command to anything outside it.
 #pragma once
 
-#include "client/run_folder.h"
+#include "client/folder/run_folder.h"
 
 namespace myelin {
 

@@ -6,8 +6,8 @@
 #include <map>
 #include <thread>
 
-#include "client/key_file.h"
-#include "client/roll_call.h"
+#include "client/cluster/key_file.h"
+#include "client/cluster/roll_call.h"
 #include "launch/added_nodes.h"
 #include "launch/interrupts.h"
 #include "launch/known_clusters.h"

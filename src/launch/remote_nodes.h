@@ -2,7 +2,7 @@
 // standard error, return a message for each node that is not as it should be, and give up on Ctrl-C.
 #pragma once
 
-#include "client/cluster_file.h"
+#include "client/cluster/cluster_file.h"
 
 namespace myelin {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/diagnosis.h"
+#include "client/reports/diagnosis.h"
 #include "launch/interrupts.h"
 #include "launch/this_machine.h"
 

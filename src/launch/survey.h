@@ -1,7 +1,7 @@
 // What placement learns from a cluster's running nodes.
 #pragma once
 
-#include "client/roll_call.h"
+#include "client/cluster/roll_call.h"
 
 namespace myelin {
 

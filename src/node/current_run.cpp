@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "control/generation_files.h"
+#include "control/founding/generation_files.h"
 #include "protocol/checks.h"
 #include "store/layout.h"
 #include "store/module_files.h"

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "control/pairing.h"
-#include "control/time_outs.h"
+#include "control/health/time_outs.h"
+#include "control/reports/pairing.h"
 
 namespace myelin {
 namespace {

@@ -6,8 +6,8 @@
 #include <set>
 
 #include "consensus/log_copy.h"
-#include "control/generation_files.h"
-#include "control/lineage.h"
+#include "control/founding/generation_files.h"
+#include "control/founding/lineage.h"
 #include "engine/engine.h"
 #include "protocol/roster.h"
 #include "store/layout.h"

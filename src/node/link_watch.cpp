@@ -1,6 +1,6 @@
 #include "node/link_watch.h"
 
-#include "control/time_outs.h"
+#include "control/health/time_outs.h"
 
 namespace myelin {
 

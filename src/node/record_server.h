@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "control/input_log_member.h"
+#include "control/input_log/input_log_member.h"
 #include "node/copy.h"
 #include "node/leaving_answers.h"
 #include "node/stored_runs.h"

@@ -1,8 +1,8 @@
 #include "node/refounding_server.h"
 
 #include "consensus/log_copy.h"
-#include "control/generation_files.h"
-#include "control/lineage.h"
+#include "control/founding/generation_files.h"
+#include "control/founding/lineage.h"
 #include "store/layout.h"
 #include "store/node_files.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "control/time_outs.h"
+#include "control/health/time_outs.h"
 #include "protocol/leads.h"
 
 namespace myelin {

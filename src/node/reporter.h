@@ -3,8 +3,8 @@
 #include <deque>
 #include <set>
 
-#include "control/branches.h"
-#include "control/relay_tree.h"
+#include "control/reports/branches.h"
+#include "control/reports/relay_tree.h"
 #include "node/gathering.h"
 #include "node/link_watch.h"
 #include "node/tick_port.h"

@@ -1,6 +1,6 @@
 #include "node/roster_keeper.h"
 
-#include "control/generation_files.h"
+#include "control/founding/generation_files.h"
 
 namespace myelin {
 namespace {

@@ -5,8 +5,8 @@
 
 namespace myelin {
 
-// Every node's side of control/membership.h. It stores a newcomer before anything on this disk can name that,
-// and tells the members when this node is to leave.
+// Every node's side of control/repair/membership.h. It stores a newcomer before anything on this disk can
+// name that, and tells the members when this node is to leave.
 class RosterKeeper {
  public:
   explicit RosterKeeper(RunContext& context) : context_(context) {}

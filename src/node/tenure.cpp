@@ -4,7 +4,7 @@
 
 #include "base/errors.h"
 #include "consensus/replicated_log.h"
-#include "control/ledger.h"
+#include "control/input_log/ledger.h"
 #include "control/stored_run.h"
 #include "store/layout.h"
 

@@ -1,6 +1,6 @@
 #include "node/tick_port.h"
 
-#include "control/memory_budget.h"
+#include "control/repair/memory_budget.h"
 #include "protocol/checks.h"
 #include "protocol/pages.h"
 #include "store/module_files.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/ledger.h"
+#include "control/input_log/ledger.h"
 #include "realtime/scheduler.h"
 
 namespace myelin {

@@ -1,6 +1,6 @@
 #include "placement/memory.h"
 
-#include "engine/shuffle.h"
+#include "engine/wiring/shuffle.h"
 
 namespace myelin {
 namespace {

@@ -286,7 +286,7 @@ struct Pair {
   MYELIN_FIELDS(one, other, modules, blocks, quiet, reports)
 };
 
-// Up the tree of control/relay_tree.h.
+// Up the tree of control/reports/relay_tree.h.
 struct Reports {
   std::vector<Report> reports;  // the sender's own, then those that it relays
   Tick synced = kMaxTick;       // as far as these nodes are concerned, the saved mark may move up to here

@@ -1,4 +1,4 @@
-// What one node can say of a run's input log. control/quorum.h goes by it.
+// What one node can say of a run's input log. control/founding/quorum.h goes by it.
 #pragma once
 
 #include <string>

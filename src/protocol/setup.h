@@ -84,7 +84,8 @@ struct Founding {
   std::int64_t entries = INT64_MAX;
   Tick saved = kMaxTick;
   bool lossy = false;  // entries may have been given up, so no block past `saved` can be trusted
-  // By sensor, or empty. The same holds for a disk that has passed their horizon: see control/horizon.h.
+  // By sensor, or empty. The same holds for a disk that has passed their horizon: see
+  // control/founding/horizon.h.
   std::vector<Tick> sealed{};
   MYELIN_FIELDS(generation, entries, saved, lossy, sealed)
 };

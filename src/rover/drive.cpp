@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/errors.h"
-#include "client/run_files.h"
+#include "client/folder/run_files.h"
 #include "platform/posix/posix_files.h"
 #include "rover/rover.h"
 

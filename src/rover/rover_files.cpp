@@ -7,8 +7,8 @@
 
 #include "base/codec.h"
 #include "base/text.h"
-#include "client/rover_marks.h"
-#include "client/run_files.h"
+#include "client/folder/run_files.h"
+#include "client/reports/rover_marks.h"
 #include "platform/posix/posix_files.h"
 
 namespace myelin {

@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <optional>
 
-#include "client/histogram.h"
-#include "client/sample_tally.h"
+#include "client/reports/histogram.h"
+#include "client/reports/sample_tally.h"
 #include "rover/body.h"
 
 namespace myelin {

@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "engine/narrowing.h"
 #include "engine/own/own_cells.h"
+#include "engine/wiring/narrowing.h"
 #include "model/wiring.h"
 
 namespace myelin {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "engine/shuffle.h"
+#include "engine/wiring/shuffle.h"
 #include "trial/pooling.h"
 
 namespace myelin::trial {

@@ -11,8 +11,8 @@
 #include <utility>
 
 #include "engine/buffer.h"
+#include "engine/cells/slot_layout.h"
 #include "engine/engine.h"
-#include "engine/slot_layout.h"
 #include "protocol/raster.h"
 #include "protocol/setup.h"
 #include "trial/miniature.h"

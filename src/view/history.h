@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "client/run_report.h"
+#include "client/reports/run_report.h"
 
 namespace myelin {
 

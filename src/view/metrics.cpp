@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "client/figures.h"
+#include "client/reports/figures.h"
 
 namespace myelin {
 namespace {

@@ -9,8 +9,8 @@
 
 #include "base/errors.h"
 #include "base/text.h"
-#include "client/cluster_file.h"
-#include "client/figures.h"
+#include "client/cluster/cluster_file.h"
+#include "client/reports/figures.h"
 #include "view/answers.h"
 #include "view/page_files.h"
 

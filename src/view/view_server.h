@@ -3,7 +3,7 @@
 
 #include <future>
 
-#include "client/run_folder.h"
+#include "client/folder/run_folder.h"
 #include "view/http_server.h"
 
 namespace myelin {

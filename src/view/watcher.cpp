@@ -1,6 +1,6 @@
 #include "view/watcher.h"
 
-#include "client/run_status.h"
+#include "client/reports/run_status.h"
 #include "launch/this_machine.h"
 
 namespace myelin {

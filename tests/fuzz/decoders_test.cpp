@@ -4,7 +4,7 @@
 #include <sstream>
 
 #include "base/codec.h"
-#include "control/ledger.h"
+#include "control/input_log/ledger.h"
 #include "engine/lockstep.h"
 #include "fuzz/mutate.h"
 #include "fuzz/small_run.h"

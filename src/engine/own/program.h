@@ -4,7 +4,7 @@
 
 #include "engine/own/assembler.h"
 #include "engine/own/scalars.h"
-#include "engine/random.h"
+#include "engine/random/random.h"
 
 namespace myelin::engine {
 

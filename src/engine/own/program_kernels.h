@@ -4,7 +4,7 @@
 
 #include <span>
 
-#include "engine/cells.h"
+#include "engine/cells/cells.h"
 
 namespace myelin::engine {
 

@@ -2,8 +2,8 @@
 // only on the time, which outgrows single precision within minutes.
 #pragma once
 
+#include "engine/cells/parameters.h"
 #include "engine/own/propagators.h"
-#include "engine/parameters.h"
 #include "model/equations/step.h"
 
 namespace myelin::engine {

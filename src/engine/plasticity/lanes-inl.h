@@ -8,8 +8,8 @@
 
 #include <numeric>
 
+#include "engine/delivery/synapse_draw-inl.h"
 #include "engine/plasticity/kernel_terms.h"
-#include "engine/synapse_draw-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {

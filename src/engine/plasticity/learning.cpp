@@ -5,7 +5,7 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "engine/numerics.h"
-#include "engine/synapse_lister.h"
+#include "engine/wiring/synapse_lister.h"
 
 namespace myelin::engine {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <deque>
 
-#include "engine/cells.h"
-#include "engine/partial_sums.h"
+#include "engine/cells/cells.h"
+#include "engine/delivery/partial_sums.h"
 #include "engine/plasticity/plastic_projection.h"
 
 namespace myelin::engine {

@@ -1,7 +1,7 @@
 #include "engine/plasticity/plastic_projection.h"
 
 #include "base/codec.h"
-#include "engine/changed_weights.h"
+#include "engine/inputs/changed_weights.h"
 #include "engine/plasticity/working_copy.h"
 
 namespace myelin::engine {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "engine/delivery/synapse_kernels.h"
 #include "engine/plasticity/appended.h"
-#include "engine/synapse_kernels.h"
 
 namespace myelin::engine {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "engine/input_channels.h"
+#include "engine/delivery/input_channels.h"
 
 namespace myelin::engine {
 

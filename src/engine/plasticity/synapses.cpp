@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "engine/synapse_lister.h"
+#include "engine/wiring/synapse_lister.h"
 
 namespace myelin::engine {
 namespace {

@@ -1,9 +1,9 @@
 // A plastic projection's synapses: those that it would have if it were static, with a weight kept for each.
 #pragma once
 
-#include "engine/bundle.h"
 #include "engine/plasticity/precision.h"
 #include "engine/prefetch.h"
+#include "engine/wiring/bundle.h"
 
 namespace myelin::engine {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/refounder.h"
+#include "client/repair/refounder.h"
 #include "sim/cluster/users.h"
 
 namespace myelin::sim {

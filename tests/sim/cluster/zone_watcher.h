@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/zone_risks.h"
+#include "client/reports/zone_risks.h"
 #include "sim/cluster/users.h"
 
 namespace myelin::sim {

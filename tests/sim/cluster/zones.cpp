@@ -1,7 +1,7 @@
 // Faults that strike a whole zone, and the checks of what is promised about zones.
 #include "sim/cluster/zones.h"
 
-#include "client/diagnosis.h"
+#include "client/reports/diagnosis.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/trial.h"
 #include "sim/cluster/violation.h"

@@ -7,7 +7,7 @@
 #include <CLI/CLI.hpp>
 
 #include "consensus/replicated_log.h"
-#include "control/relay_tree.h"
+#include "control/reports/relay_tree.h"
 #include "node/joining.h"
 #include "sim/growth/brains.h"
 #include "store/layout.h"

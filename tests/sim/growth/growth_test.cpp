@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "control/relay_tree.h"
+#include "control/reports/relay_tree.h"
 #include "engine/engine.h"
 #include "model/load.h"
 #include "sim/growth/brains.h"

@@ -1,6 +1,6 @@
 // A robot in lock-step while a node is lost. Simulated time is the same in every run, so it can be a pass
 // mark.
-#include "client/steps.h"
+#include "client/steps/steps.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

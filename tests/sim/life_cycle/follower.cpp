@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "client/run_hints.h"
+#include "client/folder/run_hints.h"
 
 namespace myelin::sim {
 

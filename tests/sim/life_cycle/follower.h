@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/client.h"
-#include "client/run_folder.h"
+#include "client/folder/run_folder.h"
 #include "sim/life_cycle/given.h"
 
 namespace myelin::sim {

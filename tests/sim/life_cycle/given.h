@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "client/record_stream.h"
+#include "client/reading/record_stream.h"
 #include "protocol/entries.h"
 
 namespace myelin::sim {

@@ -1,7 +1,7 @@
 // What happens to the machines. Any number may be away, but only one's data is lost at a time.
 #include <fstream>
 
-#include "client/cluster_file.h"
+#include "client/cluster/cluster_file.h"
 #include "sim/life_cycle/run_life.h"
 #include "store/layout.h"
 

@@ -6,8 +6,8 @@
 
 #include <fstream>
 
-#include "client/key_file.h"
-#include "control/generation_files.h"
+#include "client/cluster/key_file.h"
+#include "control/founding/generation_files.h"
 #include "sim/cluster/violation.h"
 #include "sim/cluster/zones.h"
 

@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "client/refounder.h"
+#include "client/repair/refounder.h"
 #include "node/node.h"
 #include "node/run_host.h"
 #include "protocol/roster.h"

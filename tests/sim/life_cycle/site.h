@@ -2,8 +2,8 @@
 #pragma once
 
 #include "client/client.h"
-#include "client/record_check.h"
-#include "control/refounding.h"
+#include "client/repair/record_check.h"
+#include "control/founding/refounding.h"
 #include "sim/cluster/scenario.h"
 #include "sim/world/world.h"
 

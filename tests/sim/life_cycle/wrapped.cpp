@@ -4,8 +4,8 @@
 #include <chrono>
 #include <random>
 
-#include "client/record_check.h"
-#include "client/roll_call.h"
+#include "client/cluster/roll_call.h"
+#include "client/repair/record_check.h"
 #include "fork/node_disk.h"
 #include "launch/model_costs.h"
 #include "sim/life_cycle/terminal.h"

@@ -1,4 +1,4 @@
-#include "client/renumbering.h"
+#include "client/cluster/renumbering.h"
 #include "harness.h"
 
 namespace myelin::testing {

@@ -1,4 +1,4 @@
-#include "client/cluster_file.h"
+#include "client/cluster/cluster_file.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>
@@ -6,7 +6,7 @@
 #include <fstream>
 
 #include "base/errors.h"
-#include "client/key_file.h"
+#include "client/cluster/key_file.h"
 
 namespace myelin {
 

@@ -1,5 +1,5 @@
 #include "base/errors.h"
-#include "client/diagnosis.h"
+#include "client/reports/diagnosis.h"
 #include "harness.h"
 #include "protocol/large_messages.h"
 

@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <random>
 
-#include "client/run_report.h"
+#include "client/reports/run_report.h"
 #include "harness.h"
 
 namespace myelin::testing {

@@ -1,4 +1,4 @@
-#include "client/late_samples.h"
+#include "client/reports/late_samples.h"
 
 #include "unit/client/harness.h"
 

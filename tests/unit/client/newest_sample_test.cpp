@@ -1,4 +1,4 @@
-#include "client/newest_sample.h"
+#include "client/inputs/newest_sample.h"
 
 #include "harness.h"
 

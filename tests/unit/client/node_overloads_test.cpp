@@ -1,6 +1,6 @@
-#include "client/node_overloads.h"
+#include "client/reports/node_overloads.h"
 
-#include "client/overrun_causes.h"
+#include "client/reports/overrun_causes.h"
 #include "unit/client/harness.h"
 
 namespace myelin {

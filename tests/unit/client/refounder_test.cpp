@@ -1,4 +1,4 @@
-#include "client/refounder.h"
+#include "client/repair/refounder.h"
 
 #include "base/codec.h"
 #include "consensus/log_copy.h"

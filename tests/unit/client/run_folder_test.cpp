@@ -3,9 +3,9 @@
 #include <fstream>
 
 #include "base/errors.h"
+#include "client/cluster/key_file.h"
 #include "client/connection.h"
-#include "client/key_file.h"
-#include "client/run_hints.h"
+#include "client/folder/run_hints.h"
 #include "harness.h"
 #include "platform/posix/posix_files.h"
 

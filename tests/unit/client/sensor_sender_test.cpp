@@ -1,6 +1,6 @@
 #include <ctime>
 
-#include "client/steps.h"
+#include "client/steps/steps.h"
 #include "harness.h"
 
 namespace myelin::testing {

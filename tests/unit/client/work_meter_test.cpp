@@ -1,4 +1,4 @@
-#include "client/work_meter.h"
+#include "client/reading/work_meter.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "control/describe_replica.h"
+#include "control/founding/describe_replica.h"
 
 #include <gtest/gtest.h>
 

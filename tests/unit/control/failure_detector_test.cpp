@@ -1,5 +1,5 @@
 #include "control/notes.h"
-#include "control/repair.h"
+#include "control/repair/repair.h"
 #include "unit/protocol/lone_node.h"
 
 namespace myelin {

@@ -1,4 +1,4 @@
-#include "control/input_log_member.h"
+#include "control/input_log/input_log_member.h"
 
 #include <gtest/gtest.h>
 

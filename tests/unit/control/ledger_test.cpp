@@ -1,4 +1,4 @@
-#include "control/ledger.h"
+#include "control/input_log/ledger.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "control/log_spread.h"
+#include "control/input_log/log_spread.h"
 
 #include "unit/control/held_log.h"
 #include "unit/protocol/lone_node.h"

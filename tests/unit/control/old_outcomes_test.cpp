@@ -1,4 +1,4 @@
-#include "control/old_outcomes.h"
+#include "control/input_log/old_outcomes.h"
 
 #include <gtest/gtest.h>
 

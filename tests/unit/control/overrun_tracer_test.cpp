@@ -1,8 +1,8 @@
-#include "control/overrun_tracer.h"
+#include "control/reports/overrun_tracer.h"
 
 #include <gmock/gmock.h>
 
-#include "control/tally.h"
+#include "control/reports/tally.h"
 #include "model/load.h"
 #include "unit/protocol/example.h"
 

@@ -1,7 +1,7 @@
-#include "control/pairing.h"
+#include "control/reports/pairing.h"
 
+#include "control/health/time_outs.h"
 #include "control/saving.h"
-#include "control/time_outs.h"
 #include "unit/control/mirrors.h"
 
 namespace myelin {

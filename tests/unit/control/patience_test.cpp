@@ -1,4 +1,4 @@
-#include "control/patience.h"
+#include "control/health/patience.h"
 
 #include <gtest/gtest.h>
 

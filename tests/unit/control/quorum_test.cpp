@@ -1,4 +1,4 @@
-#include "control/quorum.h"
+#include "control/founding/quorum.h"
 
 #include <gmock/gmock.h>
 

@@ -1,6 +1,6 @@
-#include "control/rebalancer.h"
+#include "control/balancing/rebalancer.h"
 
-#include "control/repair.h"
+#include "control/repair/repair.h"
 #include "unit/control/steered_run.h"
 
 namespace myelin {

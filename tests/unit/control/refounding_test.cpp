@@ -1,12 +1,12 @@
-#include "control/refounding.h"
+#include "control/founding/refounding.h"
 
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
 #include "consensus/log_copy.h"
 #include "consensus/log_file.h"
-#include "control/generation_files.h"
-#include "control/lineage.h"
+#include "control/founding/generation_files.h"
+#include "control/founding/lineage.h"
 #include "protocol/entries.h"
 #include "sim/world/world.h"
 #include "store/layout.h"

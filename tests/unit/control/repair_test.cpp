@@ -1,11 +1,11 @@
-#include "control/repair.h"
+#include "control/repair/repair.h"
 
 #include <set>
 
-#include "control/losses.h"
-#include "control/member_repair.h"
-#include "control/reserves.h"
-#include "control/time_outs.h"
+#include "control/health/time_outs.h"
+#include "control/repair/losses.h"
+#include "control/repair/member_repair.h"
+#include "control/repair/reserves.h"
 #include "placement/memory.h"
 #include "unit/protocol/lone_node.h"
 

@@ -1,4 +1,4 @@
-#include "control/reseating.h"
+#include "control/founding/reseating.h"
 
 #include <gmock/gmock.h>
 

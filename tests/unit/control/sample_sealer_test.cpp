@@ -1,4 +1,4 @@
-#include "control/sample_sealer.h"
+#include "control/input_log/sample_sealer.h"
 
 #include <cmath>
 

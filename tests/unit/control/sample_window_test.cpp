@@ -1,4 +1,4 @@
-#include "control/sample_window.h"
+#include "control/input_log/sample_window.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/sample_sealer.h"
+#include "control/input_log/sample_sealer.h"
 #include "unit/control/held_log.h"
 #include "unit/protocol/lone_node.h"
 

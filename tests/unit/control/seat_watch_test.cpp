@@ -1,4 +1,4 @@
-#include "control/seat_watch.h"
+#include "control/health/seat_watch.h"
 
 #include <gmock/gmock.h>
 

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "consensus/log_file.h"
-#include "control/ledger.h"
+#include "control/input_log/ledger.h"
 #include "sim/world/world.h"
 #include "store/chunks.h"
 #include "store/layout.h"

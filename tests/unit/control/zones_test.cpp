@@ -1,11 +1,11 @@
 #include <set>
 
-#include "control/member_repair.h"
-#include "control/repair.h"
-#include "control/reseating.h"
-#include "control/reserves.h"
+#include "control/founding/reseating.h"
+#include "control/health/time_outs.h"
+#include "control/repair/member_repair.h"
+#include "control/repair/repair.h"
+#include "control/repair/reserves.h"
 #include "control/saving.h"
-#include "control/time_outs.h"
 #include "protocol/moves.h"
 #include "unit/protocol/lone_node.h"
 

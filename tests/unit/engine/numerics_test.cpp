@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "engine/random.h"
+#include "engine/random/random.h"
 
 namespace myelin::engine {
 namespace {

@@ -3,8 +3,8 @@
 #include <bit>
 #include <cmath>
 
+#include "engine/cells/parameters.h"
 #include "engine/numerics.h"
-#include "engine/parameters.h"
 
 namespace myelin::engine {
 namespace {

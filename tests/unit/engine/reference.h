@@ -6,10 +6,10 @@
 #include <deque>
 #include <map>
 
-#include "engine/cells.h"
+#include "engine/cells/cells.h"
+#include "engine/delivery/input_channels.h"
 #include "engine/engine.h"
-#include "engine/input_channels.h"
-#include "engine/poisson.h"
+#include "engine/random/poisson.h"
 
 namespace myelin::engine {
 

@@ -1,9 +1,9 @@
 // Bands that take several steps without hearing of each other, against the plainest way to the same spikes.
 #include <gtest/gtest.h>
 
-#include "engine/delay_draw.h"
 #include "engine/isa.h"
-#include "engine/poisson.h"
+#include "engine/random/poisson.h"
+#include "engine/wiring/delay_draw.h"
 #include "unit/engine/simulation.h"
 #include "unit/engine/statistics.h"
 

@@ -7,8 +7,8 @@
 
 #include "base/errors.h"
 #include "base/hash.h"
+#include "engine/delivery/sum_ring.h"
 #include "engine/isa.h"
-#include "engine/sum_ring.h"
 #include "unit/engine/random_model.h"
 #include "unit/engine/reference.h"
 #include "unit/engine/simulation.h"

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <random>
 
-#include "engine/bundle.h"
+#include "engine/wiring/bundle.h"
 #include "unit/engine/simulation.h"
 
 namespace myelin {

@@ -1,4 +1,4 @@
-#include "engine/timetable.h"
+#include "engine/inputs/timetable.h"
 
 #include <gmock/gmock.h>
 

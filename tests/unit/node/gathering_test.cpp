@@ -1,6 +1,6 @@
 #include "node/gathering.h"
 
-#include "control/time_outs.h"
+#include "control/health/time_outs.h"
 #include "unit/control/mirrors.h"
 
 namespace myelin {

@@ -1,6 +1,6 @@
 #include "node/reporter.h"
 
-#include "control/time_outs.h"
+#include "control/health/time_outs.h"
 #include "unit/protocol/lone_node.h"
 
 namespace myelin {

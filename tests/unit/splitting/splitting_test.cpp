@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/errors.h"
-#include "engine/slot_layout.h"
+#include "engine/cells/slot_layout.h"
 #include "splitting/load_profile.h"
 #include "unit/engine/simulation.h"
 #include "unit/placement/networks.h"

@@ -1,0 +1,343 @@
+#include "client/repair/record_check.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "archive/redundancy.h"
+#include "base/members.h"
+#include "client/repair/inspection_wait.h"
+#include "client/repair/snapshot_check.h"
+#include "store/layout.h"
+#include "store/snapshots.h"
+
+namespace myelin {
+namespace {
+
+// What the disks have of one stream.
+struct Holdings {
+  std::vector<std::pair<NodeId, HeldItems>> logged;
+  std::vector<std::pair<NodeId, HeldItems>> chunk;  // the one being checked
+  std::vector<Shortage> shortages;
+};
+
+// As a node words it, or a command that reads a local run's disks itself.
+bool tells_of_hang(const std::string& problem) { return problem.ends_with("does not answer"); }
+
+class Checker {
+ public:
+  Checker(const Setup& setup, const ClusterView& cluster, const AskNodes& ask, bool asks_all);
+  RecordCheck check_all(Nanos reading_time, const WorkMeter& meter = {});
+
+ private:
+  void inspect(const msg::Inspect& request);
+  void note_damage(NodeId node, const archive::RepairUnit& unit);
+  void judge_chunk(StreamId stream, std::int64_t from, bool was_read);
+  Shortage judge_item(StreamId stream, std::int64_t position, std::vector<NodeId> have);
+  void judge_state(ModuleId module);
+  std::string exposure() const;
+  void judge_zones();
+  int machines(const std::vector<NodeId>& nodes) const;
+  std::vector<NodeId> lacking(StreamId stream, const std::vector<NodeId>& have) const;
+  std::string names(const std::vector<NodeId>& nodes) const;
+  std::string beside_stalled_disks(const std::vector<NodeId>& have) const;
+
+  const Setup& setup_;
+  const AskNodes& ask_;
+  Placement placement_;
+  std::vector<NodeId> members_;
+  std::vector<NodeId> answering_;
+  std::map<NodeId, archive::Inventory> inventories_;
+  std::map<StreamId, Holdings> streams_;
+  std::set<NodeId> with_damage_;
+  std::map<NodeId, std::string> stalled_;  // their names. The repair may have put a copy on any disk
+  bool lacks_state_ = false;
+  RecordCheck result_;
+  ZoneRisks risks_{setup_, result_.progress.over()};
+};
+
+Checker::Checker(const Setup& setup, const ClusterView& cluster, const AskNodes& ask, bool asks_all)
+    : setup_(setup),
+      ask_(ask),
+      placement_(cluster.placement()),
+      members_(cluster.members()),
+      result_{cluster.progress(), cluster.stored()} {
+  for (NodeId node = 0; node < setup_.nodes.size(); ++node) {
+    const NodeView& view = cluster.nodes()[node];
+    if (view.reachable || (!setup.nodes[node].retired && (asks_all || view.status)) || cluster.stored())
+      answering_.push_back(node);
+  }
+}
+
+void Checker::inspect(const msg::Inspect& request) {
+  auto answers = ask_(answering_, request);
+  std::erase_if(answering_, [&](NodeId node) { return !answers.contains(node) || answers[node].at_work; });
+  for (auto& [node, found] : answers) {
+    archive::Inventory inventory = archive::decode_inventory(found.inventory);
+    std::ranges::copy(inventory.problems, std::back_inserter(found.problems));
+    if (std::ranges::any_of(found.problems, tells_of_hang)) stalled_[node] = setup_.nodes[node].name;
+    if (found.at_work) continue;
+    for (const std::string& problem : found.problems)
+      result_.problems.push_back(fmt::format("on {}, {}", setup_.nodes[node].name, problem));
+    for (const archive::RepairUnit& unit : inventory.damaged) {
+      if (std::ranges::count(inventory.unread, unit) == 0) note_damage(node, unit);
+    }
+    for (HeldItems& held : found.held) {
+      result_.bytes += held.bytes;
+      Holdings& holdings = streams_[held.stream];
+      (request.of_logs() ? holdings.logged : holdings.chunk).emplace_back(node, std::move(held));
+    }
+    if (inventory.has_damage()) with_damage_.insert(node);
+    if (request.of_logs()) inventories_[node] = std::move(inventory);
+  }
+}
+
+// Damaged lists and pages show in the module's state.
+void Checker::note_damage(NodeId node, const archive::RepairUnit& unit) {
+  using Kind = archive::RepairUnit::Kind;
+  const auto [kind, stream, position] = std::tuple(unit.kind, unit.stream, unit.position);
+  const std::string& name = setup_.nodes[node].name;
+  const bool of_module = stream < setup_.model.part_count();
+  if (kind == Kind::kChunk && (of_module || stream == kLogStream)) {
+    result_.problems.push_back(fmt::format(
+        "{}: on {}, {} is damaged", describe(stream, position, position + kChunkPositions, setup_.model),
+        name, layout::chunk(setup_.id, stream, position)));
+  } else if (kind == Kind::kSnapshot && of_module && position >= 0 &&
+             position < std::ssize(setup_.options.snapshots)) {
+    result_.problems.push_back(
+        fmt::format("on {}, {} is damaged", name, describe_snapshot(setup_, stream, position)));
+  } else if (kind == Kind::kKeptPage && of_module) {
+    result_.problems.push_back(fmt::format("on {}, a page of a snapshot of module {} is damaged", name,
+                                           setup_.model.part_name(stream)));
+  }
+}
+
+int Checker::machines(const std::vector<NodeId>& nodes) const {
+  std::set<std::uint32_t> distinct;
+  for (const NodeId node : nodes) distinct.insert(setup_.nodes[node].machine);
+  return static_cast<int>(distinct.size());
+}
+
+// Of the nodes that are meant to have the stream.
+std::vector<NodeId> Checker::lacking(StreamId stream, const std::vector<NodeId>& have) const {
+  std::vector<NodeId> nodes = members_;
+  if (stream != kLogStream) nodes = placement_.staying(stream);
+  std::erase_if(nodes, [&](NodeId node) { return std::ranges::count(have, node) > 0; });
+  return nodes;
+}
+
+std::string Checker::names(const std::vector<NodeId>& nodes) const {
+  std::string list;
+  for (const NodeId node : nodes) {
+    const bool silent = std::ranges::count(answering_, node) == 0;
+    const char* remark = setup_.nodes[node].retired ? " (retired)" : " (not answering)";
+    list += (list.empty() ? "" : ", ") + setup_.nodes[node].name + (silent ? remark : "");
+  }
+  return list;
+}
+
+std::string Checker::beside_stalled_disks(const std::vector<NodeId>& have) const {
+  return fmt::format("{}; disks that do not answer may have it: {}",
+                     have.empty() ? "not found so far" : "so far found only on " + names(have),
+                     fmt::join(std::views::values(stalled_), ", "));
+}
+
+// Without a reason if all is well. Those that `have` it at the start count without being compared.
+Shortage Checker::judge_item(StreamId stream, std::int64_t position, std::vector<NodeId> have) {
+  struct Copy {
+    NodeId node;
+    Digest hash;
+    bool firm;
+  };
+  std::vector<Copy> copies;
+  const Holdings& holdings = streams_.at(stream);
+  for (const auto* place : {&holdings.chunk, &holdings.logged}) {
+    for (const auto& [node, held] : *place) {
+      if (position < held.from || position >= held.to()) continue;
+      const std::size_t item = (position - held.from) / positions_per_item(stream);
+      copies.push_back({node, held.hashes[item], position < held.firm_to});
+    }
+  }
+  const auto firm = std::ranges::find(copies, true, &Copy::firm);
+  bool differ = false;
+  for (const Copy& copy : copies) {
+    const bool equal = copy.hash == (firm == copies.end() ? copies.front() : *firm).hash;
+    if (!equal && !copy.firm && firm != copies.end()) continue;
+    differ |= !equal;
+    if (std::ranges::count(have, copy.node) == 0) have.push_back(copy.node);
+  }
+  std::ranges::sort(have);
+  if (differ) return {.reason = "the copies differ between " + names(have)};
+  // A live run's last entries are still on their way to one member, so there the members' zones decide.
+  if (stream != kLogStream || result_.progress.over() ||
+      position + kChunkPositions < result_.progress.entries) {
+    risks_.see_copies(have, [&] {
+      const std::int64_t end =
+          stream == kLogStream ? position + 1 : std::min(position + kBlockTicks, result_.progress.saved);
+      return describe(stream, position, end, setup_.model);
+    });
+  }
+  if (machines(have) >= 2) return {};
+  if (!stalled_.empty()) return {.copies = machines(have), .reason = beside_stalled_disks(have)};
+  const std::vector<NodeId> lack = lacking(stream, have);
+  const std::string left = have.empty() ? "no good copy is left" : "the only good copy is on " + names(have);
+  return {.copies = machines(have),
+          .reason = lack.empty() ? left : fmt::format("missing or damaged on {}; {}", names(lack), left)};
+}
+
+void Checker::judge_chunk(StreamId stream, std::int64_t from, bool was_read) {
+  Holdings& holdings = streams_[stream];
+  std::vector<NodeId> listing;
+  for (const auto& [node, inventory] : inventories_) {
+    if (!was_read && inventory.holding(stream).has_chunk(from)) listing.push_back(node);
+  }
+  if (machines(listing) >= 2) {
+    return risks_.see_copies(listing,
+                             [&] { return describe(stream, from, from + kChunkPositions, setup_.model); });
+  }
+  const std::int64_t limit = stream == kLogStream ? result_.progress.entries : result_.progress.saved;
+  const std::int64_t step = positions_per_item(stream);
+  std::vector<Shortage>& shortages = holdings.shortages;
+  for (std::int64_t position = from; position < std::min(from + kChunkPositions, limit); position += step) {
+    Shortage found = judge_item(stream, position, listing);
+    if (found.reason.empty()) continue;
+    if (shortages.empty() || shortages.back().to != position || shortages.back().reason != found.reason)
+      shortages.push_back({stream, position, position, found.copies, std::move(found.reason)});
+    shortages.back().to = std::min(position + step, limit);
+  }
+  holdings.chunk.clear();
+}
+
+void Checker::judge_state(ModuleId module) {
+  const Progress& progress = result_.progress;
+  std::vector<NodeId> have;
+  for (const auto& [node, inventory] : inventories_) {
+    const auto [base, end] = inventory.holding(module).state;
+    // A live run may have moved on, and then a later state does as well.
+    const Tick from = latest_base(setup_.options.first_tick, progress.over() ? progress.saved : end);
+    if (end >= progress.saved && base <= from && inventory.has_lists(module)) have.push_back(node);
+  }
+  if (progress.saved == setup_.options.first_tick) return;
+  risks_.see_copies(have, [&] { return "the state of module " + setup_.model.part_name(module); });
+  if (machines(have) >= 2) return;
+  lacks_state_ |= have.empty();
+  const std::string reason =
+      stalled_.empty() ? "missing or damaged on " + names(lacking(module, have)) : beside_stalled_disks(have);
+  const char* advice =
+      have.empty() && stalled_.empty() ? "; `myelin resume` recomputes it from the input log" : "";
+  result_.problems.push_back(fmt::format("module {}, state at tick {}: {}{}", setup_.model.part_name(module),
+                                         result_.progress.saved, reason, advice));
+}
+
+std::string Checker::exposure() const {
+  if (!result_.progress.over()) {
+    std::vector<NodeId> sound;
+    for (const auto& [node, inventory] : inventories_) {
+      if (std::ranges::count(members_, node) > 0 && inventory.holding(kLogStream).reach >= 0 &&
+          !inventory.replica.lost_log())
+        sound.push_back(node);
+    }
+    if (std::cmp_greater_equal(machines(sound), kMembers)) return {};
+    const std::vector<NodeId> lack = lacking(kLogStream, sound);
+    return "the run is not over, and could not go on after another loss: " +
+           (lack.empty() ? "two members of its input log are on one machine"
+                         : "its input log is missing on " + names(lack));
+  }
+  if (result_.from_disks) return {};
+  // The repair that follows a loss copies only what one disk alone can show to be saved.
+  std::vector<archive::Disk> disks;
+  for (const auto& [node, inventory] : inventories_) {
+    const NodeSpec& spec = setup_.nodes[node];
+    disks.push_back({.machine = {spec.name, spec.machine, spec.zone}, .inventory = inventory});
+    for (archive::Holding& holding : disks.back().inventory.holdings) {
+      // Forks can do without these. A tail that needs such pages has been judged already.
+      holding.snapshots.clear();
+      holding.kept_pages.clear();
+    }
+  }
+  std::vector<std::string> silent;
+  for (NodeId node = 0; node < setup_.nodes.size(); ++node) {
+    if (!setup_.nodes[node].retired && !inventories_.contains(node))
+      silent.push_back(setup_.nodes[node].name);
+  }
+  const archive::Assessment assessment = archive::assess(setup_.id, disks, silent);
+  const auto is_avoidable = [&](const auto& sole) { return risks_.has_node_outside(sole.first); };
+  if (assessment.copies < 2 || std::ranges::any_of(assessment.sole_zones, is_avoidable))
+    return "the nodes count " + assessment.verdict();
+  for (const archive::Disk& disk : disks) {
+    const auto order = assessment.orders.find(disk.machine.name);
+    if (order == assessment.orders.end()) continue;
+    const auto is_log = [](const archive::Transfer& transfer) {
+      return transfer.unit.kind == archive::RepairUnit::Kind::kInputLog;
+    };
+    if (order->second.admission.inventory != 0 ||
+        (disk.inventory.replica.lost_log() && std::ranges::any_of(order->second.transfers, is_log)))
+      return fmt::format("the input log on {} does not count yet, until the repair has checked it",
+                         disk.machine.name);
+  }
+  return {};
+}
+
+void Checker::judge_zones() {
+  if (!result_.progress.over()) risks_.see_members(members_);
+  result_.zone_risks = risks_.all();
+  result_.zone_of_two_members = risks_.zone_of_two(members_);
+  const auto avoidable = std::ranges::find(result_.zone_risks, false, &ZoneRisk::lasting);
+  if (avoidable != result_.zone_risks.end()) result_.exposure = avoidable->text;
+}
+
+RecordCheck Checker::check_all(Nanos reading_time, const WorkMeter& meter) {
+  const ModuleId modules = setup_.model.part_count();
+  inspect({.saved = result_.progress.saved});
+  const std::int64_t positions =
+      std::max(result_.progress.saved - setup_.options.first_tick, result_.progress.entries);
+  const auto began = std::chrono::steady_clock::now();
+  for (msg::Inspect chunk{setup_.options.first_tick, 0};
+       chunk.tick < result_.progress.saved || chunk.entry < result_.progress.entries;
+       chunk = {chunk.tick + kChunkPositions, chunk.entry + kChunkPositions}) {
+    const bool read = (std::chrono::steady_clock::now() - began).count() < reading_time;
+    if (meter) meter(chunk.entry, positions);
+    if (read) inspect(chunk);
+    if (!read) result_.unread_from = std::min(result_.unread_from, chunk.tick);
+    judge_chunk(kLogStream, chunk.entry, read);
+    for (ModuleId module = 0; module < modules; ++module) judge_chunk(module, chunk.tick, read);
+  }
+  result_.shortages = std::move(streams_[kLogStream].shortages);
+  for (ModuleId module = 0; module < modules; ++module) {
+    std::ranges::move(streams_[module].shortages, std::back_inserter(result_.shortages));
+    judge_state(module);
+  }
+  result_.may_be_mended = with_damage_.size() >= 2 &&
+                          (lacks_state_ || std::ranges::count(result_.shortages, 0, &Shortage::copies) > 0);
+  SnapshotCheck snapshots = check_snapshots(setup_, result_.progress, inventories_, risks_);
+  std::ranges::move(snapshots.short_of_copies, std::back_inserter(result_.problems));
+  if (stalled_.empty()) result_.lost_snapshots = std::move(snapshots.lost);
+  if (!result_.intact() && with_damage_.empty() && !result_.from_disks)
+    std::ranges::copy(std::views::values(stalled_), std::back_inserter(result_.worth_awaiting));
+  judge_zones();
+  if (result_.intact() && result_.exposure.empty()) result_.exposure = exposure();
+  if (result_.intact() && result_.exposure.empty()) result_.exposure = std::move(snapshots.unwritten);
+  return std::move(result_);
+}
+
+}  // namespace
+
+RecordCheck check_record(const Setup& setup, const ClusterView& cluster, const AskNodes& ask,
+                         Nanos reading_time) {
+  return Checker(setup, cluster, ask, false).check_all(reading_time);
+}
+
+RecordCheck check_record(const Setup& setup, Session& session, Nanos reading_time, const WorkMeter& meter) {
+  const ClusterView cluster = session.change([](Client& client) { return client.cluster(); });
+  const auto ask = [&](const std::vector<NodeId>& nodes, const msg::Inspect& request) {
+    return await_inspections(session, nodes, request);
+  };
+  // A node that is out of reach may be starting, have exited just before the others, or have lost a
+  // connection. Only a check that is in a hurry leaves out those of a cluster that it has never heard from.
+  return Checker(setup, cluster, ask, session.local() || reading_time == kNever)
+      .check_all(reading_time, meter);
+}
+
+}  // namespace myelin

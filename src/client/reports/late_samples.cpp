@@ -1,0 +1,23 @@
+#include "client/reports/late_samples.h"
+
+namespace myelin {
+
+void LateSamples::add(const entry::Seal& seal, Tick saved) {
+  const Nanos deadline = model_.sensors.at(seal.sensor).deadline * kTickLength;
+  for (const auto& [tick, departure, arrived_us] : seal.traces) {
+    if (tick >= saved) continue;
+    const Nanos left = departure.left_us * kMicrosecond;
+    sent_late_ += left + departure.least_transit_us * kMicrosecond > deadline ? 1 : 0;
+    leaving_.add(left);
+    transit_.add(arrived_us * kMicrosecond - left);
+  }
+}
+
+void LateSamples::describe(nlohmann::ordered_json& report) const {
+  if (leaving_.count() == 0) return;
+  report["late_samples"] = {{"sent_late", sent_late_}, {"held_up", leaving_.count() - sent_late_}};
+  report["late_leaving_ms"] = leaving_.summary();
+  report["late_transit_ms"] = transit_.summary();
+}
+
+}  // namespace myelin

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+
+#include "control/coordinator.h"
+#include "control/founding/describe_replica.h"
+#include "control/health/patience.h"
+#include "control/input_log/sample_rereader.h"
+#include "control/input_log/sealers.h"
+#include "store/chunk_store.h"
+
+namespace myelin {
+
+// A node's seat at the input log. Every node has one, which is empty until the log makes it a member.
+class InputLogMember final : private LogUser {
+ public:
+  InputLogMember(RunContext& context, bool founding);
+
+  void receive(NodeId from, const msg::Consensus& message) { log_->receive(from, message.message); }
+  void receive(NodeId from, msg::Reports& reports);
+  void receive(NodeId from, msg::Items& items) { chunk_store_.receive(from, items); }
+  void receive(Peer from, msg::Offers& offers);
+  void receive(NodeId from, msg::ClockProbe probe);
+  void receive(const msg::Resume& resume);
+  void receive(const msg::Stop& stop);
+  void receive(const msg::Restoring& restoring);
+  void receive(Peer from, const msg::KeepSteps& request);
+  void receive(Peer from, const msg::HandOver& plea);
+  void poll();
+  const Ledger& ledger() const { return ledger_; }
+
+  void describe(const msg::StatusRequest& request, msg::Status& status) const;
+  void describe(msg::Report& report) const;
+  std::string trouble() const;  // with the disk
+  Membership* membership() { return seat_ ? &seat_->coordinator.membership() : nullptr; }
+  void add_nodes();
+  void retire(NodeId node) { log_->retire(node); }
+  void store_commit_mark() { log_->store_commit_mark(); }
+  void rewrite() { log_->rewrite(); }
+  bool settled() const { return !seat_ || (chunk_store_.idle() && !log_->owes_commit_mark()); }
+
+  // The entries that this node can answer for.
+  LogIndex entries() const { return (seat_ ? ledger_.progress() : context_.progress).entries; }
+  // Entries from that one on, if they are still in memory.
+  std::optional<std::vector<Bytes>> recent_items(LogIndex from) const;
+  void doubt(LogIndex position) { chunk_store_.doubt(position); }
+
+ private:
+  struct Seat {
+    Seat(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log)
+        : coordinator(context, ledger, log), sealers(context, ledger, search, log, coordinator) {}
+    Coordinator coordinator;
+    Sealers sealers;
+  };
+
+  void apply(LogIndex index, ByteView entry) override;
+  void restore(LogIndex next, ByteView snapshot) override;
+  void send(NodeId to, Channel channel, Bytes message) override;
+
+  void follow_membership();
+  void end_chunk();
+  void archive();
+
+  RunContext& context_;
+  Ledger ledger_;
+  // The entries that are not in a chunk on disk yet, and the ledger at the end of each whole chunk of them:
+  // null if it is left out, and empty while it is being encoded.
+  LogIndex recent_from_ = 0;
+  mutable ReplicaDescriber describer_;
+  SampleRereader::Entries recent_;
+  std::deque<std::shared_ptr<Bytes>> snapshots_;
+  ChunkStore chunk_store_;
+  InputSearch search_{context_.run->model.sensors};
+  SampleRereader rereader_{context_, ledger_, search_, chunk_store_};
+  std::unique_ptr<ReplicatedLog> log_;
+  std::optional<Seat> seat_;
+  std::size_t snapshot_bytes_ = 0;  // of the last
+  std::size_t bytes_since_snapshot_ = 0;
+  Patience backoff_;
+  Nanos patience_ = 0;
+  Nanos stepping_until_ = INT64_MIN;  // as far as a lock-step robot's last seal or waiting step suggests
+  bool roused_ = false;               // by such a step, since the last poll
+  Lifeline lifeline_;
+};
+
+}  // namespace myelin

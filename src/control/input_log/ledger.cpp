@@ -1,0 +1,371 @@
+#include "control/input_log/ledger.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/codec.h"
+#include "protocol/checks.h"
+#include "protocol/moves.h"
+
+namespace myelin {
+namespace {
+
+// Of all sensors' samples. They are in each snapshot.
+constexpr std::size_t kMostKeptValues = 1 << 24;
+// Of those that are over kMaxTicksBehind before the seal, and of those that are saved long since too.
+constexpr std::size_t kMostOldInterventions = 1 << 16;
+constexpr std::size_t kMostAncientInterventions = 1 << 12;
+constexpr std::size_t kMostNotes = 1 << 12;
+
+struct Snapshot {
+  Progress progress;
+  Placement placement;
+  std::vector<Frame> samples;
+  std::vector<std::vector<std::uint32_t>> halved_outcomes;  // in place of `outcomes` before store format 4
+  std::vector<NodeUsage> usage;
+  Nanos timed_until = 0;
+  std::vector<Ledger::ComparedDigests> compared;
+  std::vector<NodeStanding> standings;
+  std::vector<NodeId> noted_members;
+  std::vector<InterventionBook> interventions;
+  std::map<std::uint32_t, Ledger::Backlog> backlogs;
+  std::vector<OldOutcomes> old_outcomes;
+  std::vector<msg::LoggedNote> notes;
+  std::vector<std::vector<msg::Fingerprint>> outcomes;
+  MYELIN_FIELDS(progress, placement, samples, halved_outcomes, usage, timed_until, compared, standings,
+                noted_members, interventions, backlogs, old_outcomes, notes, outcomes)
+};
+
+void check_snapshot(const Setup& setup, const Snapshot& snapshot) {
+  check_progress(setup, snapshot.progress);
+  check_placement(setup, snapshot.placement);
+  const std::vector<Tick>& sealed = snapshot.progress.sealed;
+  MYELIN_WELL_FORMED(snapshot.samples.size() == sealed.size() && snapshot.outcomes.size() == sealed.size());
+  MYELIN_WELL_FORMED(snapshot.usage.size() <= setup.nodes.size() && is_time(snapshot.timed_until));
+  MYELIN_WELL_FORMED(snapshot.compared.size() == setup.model.part_count());
+  for (const Ledger::ComparedDigests& compared : snapshot.compared) {
+    for (const auto& [node, last] : compared)
+      MYELIN_WELL_FORMED(last.tick >= 0 && last.tick <= snapshot.progress.saved);
+  }
+  for (std::size_t sensor = 0; sensor < sealed.size(); ++sensor) {
+    const Frame& frame = snapshot.samples[sensor];
+    MYELIN_WELL_FORMED(frame.from >= 0 && frame.from <= frame.to);
+    MYELIN_WELL_FORMED(snapshot.backlogs.contains(sensor) ? frame.to < sealed[sensor]
+                                                          : frame.to == sealed[sensor]);
+    MYELIN_WELL_FORMED(std::ssize(snapshot.outcomes[sensor]) ==
+                       std::min(sealed[sensor] - setup.options.first_tick, msg::kMaxTicksBehind));
+  }
+  for (const auto& [sensor, backlog] : snapshot.backlogs)
+    MYELIN_WELL_FORMED(sensor < sealed.size() && backlog.next >= 0 &&
+                       backlog.next < snapshot.progress.entries);
+}
+
+}  // namespace
+
+void feed_samples(const entry::Seal& seal, Raster& ticks) {
+  auto sample = seal.accepted.begin();
+  for (Tick tick = seal.from; tick < seal.to; ++tick) {
+    if (sample != seal.accepted.end() && sample->tick == tick) ticks.add_floats((sample++)->values);
+    ticks.close_tick();
+  }
+}
+
+Ledger::Ledger(const Setup& setup)
+    : setup_(setup),
+      progress_(initial_progress(setup)),
+      placement_(initial_placement(setup)),
+      samples_(setup.model.sensors.size(), SampleWindow(Raster(setup.options.first_tick))),
+      outcomes_(setup.model.sensors.size()),
+      old_outcomes_(setup.model.sensors.size(), OldOutcomes(setup.options.first_tick)),
+      interventions_(setup.model.sensors.size()),
+      usage_(setup.nodes.size()),
+      compared_(setup.model.part_count()),
+      standings_(setup.nodes.size()),
+      noted_members_(setup.plan.members) {}
+
+msg::Source Ledger::digests_for(ModuleId module, NodeId holder) const {
+  msg::Source source{.module = module};
+  for (const auto& [node, last] : compared_[module]) {
+    if (last.tick > source.newest.tick) source.newest = last;
+    if (node == holder) source.compared = last;
+  }
+  return source;
+}
+
+std::vector<SavedDigest> Ledger::last_digests() const {
+  std::vector<SavedDigest> last(compared_.size());
+  for (ModuleId module = 0; module < last.size(); ++module)
+    last[module] = digests_for(module, kNoNode).newest;
+  return last;
+}
+
+void Ledger::apply(const Entry& entry) {
+  check_entry(*with_all_nodes_, entry);
+  progress_.inputs.add(progress_.entries, std::get_if<entry::Seal>(&entry), progress_.saved, setup_.model);
+  ++progress_.entries;
+  // A leader logs these only once all three members have synced the reopening.
+  const bool goes_on = std::holds_alternative<entry::Start>(entry) ||
+                       std::holds_alternative<entry::Seal>(entry) ||
+                       std::holds_alternative<entry::Save>(entry);
+  progress_.upkeep = (progress_.over() || progress_.reopening) && !goes_on ? progress_.upkeep + 1 : 0;
+  std::visit([this](const auto& kind) { take(kind); }, entry);
+  const bool all_sealed =
+      std::ranges::all_of(progress_.sealed, [&](Tick mark) { return mark >= progress_.end; });
+  if (progress_.phase != Phase::kFailed && progress_.clock != 0 && progress_.saved == progress_.end &&
+      all_sealed) {
+    progress_.phase = Phase::kFinished;
+  }
+  progress_.last_digests = progress_.over() ? last_digests() : std::vector<SavedDigest>();
+}
+
+void Ledger::take(const entry::Prepare& prepare) {
+  progress_.reopening |= progress_.over();
+  progress_.former_members.clear();
+  progress_.phase = Phase::kPreparing;
+  progress_.failure.clear();
+  progress_.clock = prepare.clock;
+  progress_.end = std::max(prepare.end, progress_.saved);
+  progress_.hold = progress_.saved;
+  for (NodeStanding& standing : standings_) standing.incarnation = 0;
+  if (!setup_.options.paced || progress_.sealed.empty()) return;
+  // Sealed ticks are played first, as far as they go, so that the clock begins with a tick that is open.
+  Tick open = std::ranges::max(progress_.sealed);
+  for (std::size_t sensor = 0; sensor < progress_.sealed.size(); ++sensor)
+    open = std::min(open, progress_.sealed[sensor] + setup_.model.sensors[sensor].delay);
+  progress_.hold = std::clamp(open, progress_.saved, progress_.end);
+}
+
+void Ledger::take(const entry::Start& start) {
+  progress_.phase = Phase::kRunning;
+  progress_.reopening = false;
+  progress_.origin = start.origin;
+  timed_until_ = start.began;
+}
+
+std::optional<msg::Fingerprint> Ledger::outcome(std::uint32_t sensor, Tick tick) const {
+  if (tick < setup_.options.first_tick) return std::nullopt;
+  if (tick >= progress_.sealed[sensor] - msg::kMaxTicksBehind) return outcomes_[sensor][slot(tick)];
+  return old_outcomes_[sensor].at(tick);
+}
+
+bool Ledger::has_forgotten(std::uint32_t sensor, const InterventionKey& key) const {
+  if (key.tick < setup_.options.first_tick) return false;
+  if (!setup_.model.sensors[sensor].takes_interventions()) return old_outcomes_[sensor].has_dropped(key.tick);
+  return key.tick < oldest_known(sensor) && !interventions_[sensor].fate(key);
+}
+
+void Ledger::note_outcomes(const entry::Seal& seal) {
+  std::vector<msg::Fingerprint>& recent = outcomes_[seal.sensor];
+  OldOutcomes& old = old_outcomes_[seal.sensor];
+  for (Tick tick = seal.from; tick < seal.to; ++tick) {
+    if (const msg::Fingerprint before = std::exchange(recent[slot(tick)], kNoSample); before != kNoSample)
+      old.add(tick - msg::kMaxTicksBehind, before);
+  }
+  for (const Sample& sample : seal.accepted) recent[slot(sample.tick)] = fingerprint(sample.values);
+  for (const Sample& late : seal.late) {
+    if (late.tick < seal.to - msg::kMaxTicksBehind) {
+      old.add(late.tick, kLateSample);
+    } else {
+      const msg::Fingerprint before = std::exchange(recent[slot(late.tick)], kLateSample);
+      MYELIN_WELL_FORMED(before == kNoSample);
+    }
+  }
+}
+
+void Ledger::forget_outcomes(std::uint32_t sensor) {
+  const Tick sealed = progress_.sealed[sensor];
+  Tick from = msg::oldest_usual_marker(sealed, progress_.saved);
+  if (setup_.model.sensors[sensor].takes_interventions()) {
+    from = interventions_[sensor].forget(from, kMostAncientInterventions);
+    from =
+        std::max(from, interventions_[sensor].forget(sealed - msg::kMaxTicksBehind, kMostOldInterventions));
+  }
+  old_outcomes_[sensor].forget_before(from);
+}
+
+bool Ledger::has_room(std::uint32_t sensor) const {
+  const SampleWindow& ticks = samples_[sensor];
+  const Tick unsaved = ticks.to() - progress_.saved;
+  const std::size_t most_values = kMostKeptValues / std::max<std::size_t>(samples_.size(), 4);
+  return unsaved < kFeedHistory || (unsaved < kMaxUnsavedTicks && ticks.count() < most_values);
+}
+
+void Ledger::drop_saved(SampleWindow& ticks) const {
+  ticks.drop_before(std::min(progress_.saved - kFeedHistory, ticks.to()));
+}
+
+std::optional<LogIndex> Ledger::next_to_reread() const {
+  std::optional<LogIndex> first;
+  for (const auto& [sensor, backlog] : backlogs_) {
+    if (has_room(sensor)) first = std::min(first.value_or(backlog.next), backlog.next);
+  }
+  return first;
+}
+
+void Ledger::reread(LogIndex index, const Entry& entry) {
+  const auto* seal = std::get_if<entry::Seal>(&entry);
+  for (auto& [sensor, backlog] : backlogs_) {
+    if (backlog.next != index) continue;
+    if (seal != nullptr && seal->sensor == sensor) {
+      if (!has_room(sensor)) continue;
+      Raster& ticks = samples_[sensor].last_page();
+      MYELIN_WELL_FORMED(seal->from == ticks.to());
+      setup_.model.sensors[sensor].takes_interventions()
+          ? InterventionBook::feed(*seal, backlog.waiting, ticks)
+          : feed_samples(*seal, ticks);
+      drop_saved(samples_[sensor]);
+      ++rereads_;
+    }
+    ++backlog.next;
+  }
+  if (seal != nullptr && samples_.at(seal->sensor).to() == progress_.sealed[seal->sensor])
+    backlogs_.erase(seal->sensor);
+}
+
+void Ledger::take(const entry::Seal& seal) {
+  const std::uint32_t sensor = seal.sensor;
+  MYELIN_WELL_FORMED(seal.from == progress_.sealed[sensor]);
+  outcomes_[sensor].resize(std::min(seal.to - setup_.options.first_tick, msg::kMaxTicksBehind));
+  if (seal.to > seal.from && !has_room(sensor) && !backlogs_.contains(sensor))
+    backlogs_[sensor] = {progress_.entries - 1, interventions_[sensor].waiting()};
+  const bool kept = !backlogs_.contains(sensor);
+  if (setup_.model.sensors[sensor].takes_interventions()) {
+    Raster unkept(seal.from);
+    interventions_[sensor].take(seal, kept ? samples_[sensor].last_page() : unkept);
+  } else {
+    note_outcomes(seal);
+    if (kept) feed_samples(seal, samples_[sensor].last_page());
+  }
+  progress_.sealed[sensor] = seal.to;
+  forget_outcomes(sensor);
+  progress_.totals.inputs_accepted += std::ssize(seal.accepted);
+  progress_.totals.inputs_late += std::ssize(seal.late);
+  for (const Sample& late : seal.late)
+    progress_.totals.stragglers += late.tick < msg::oldest_usual_marker(seal.to, progress_.saved) ? 1 : 0;
+}
+
+void Ledger::note_compared(const entry::Save& save) {
+  auto absent = save.absent.begin();
+  for (ModuleId module = 0; module < compared_.size(); ++module) {
+    for (const Holder& holder : placement_.holders[module]) {
+      if (absent != save.absent.end() && *absent == Absence{module, holder.node}) {
+        ++absent;
+      } else {
+        compared_[module][holder.node] = {save.to, save.digests[module]};
+      }
+    }
+  }
+}
+
+void Ledger::take(const entry::Save& save) {
+  MYELIN_WELL_FORMED(save.from == progress_.saved && save.to <= progress_.end);
+  progress_.saved = save.to;
+  note_compared(save);
+  Totals& totals = progress_.totals;
+  totals.activity += save.activity;
+  totals.overrun_ticks += std::ranges::count_if(save.lateness_us, [](std::int64_t late) { return late > 0; });
+  progress_.lateness_us = save.lateness_us.empty() ? kUntimed : save.lateness_us.back();
+  if (progress_.phase == Phase::kRunning && save.finished > timed_until_) {
+    totals.wall += save.finished - std::exchange(timed_until_, save.finished);
+  }
+  for (const NodeUsage& usage : save.usage) {
+    NodeUsage& before = usage_[usage.node];
+    totals.usage += usage.since(before);
+    before = usage;
+    if (standings_[usage.node].incarnation == 0) standings_[usage.node].incarnation = usage.incarnation;
+  }
+  for (SampleWindow& source : samples_) drop_saved(source);
+}
+
+void Ledger::take(const entry::Place& place) {
+  placement_.version = progress_.entries;
+  for (const entry::Move& move : place.moves) {
+    apply_move(move, placement_);
+    moved_[move.module] = placement_.version;
+  }
+}
+
+msg::PlacementChanges Ledger::placement_since(std::int64_t version) const {
+  msg::PlacementChanges changes{version, placement_.version};
+  if (version >= placement_.version) return changes;
+  for (const auto& [module, last] : moved_) {
+    if (last > version) changes.moves.emplace_back(last, move_into(placement_, module));
+  }
+  return changes;
+}
+
+void Ledger::take(const entry::Stop& /*stop*/) {
+  progress_.end = progress_.saved;
+  progress_.phase = Phase::kFinished;
+}
+
+void Ledger::take(const entry::Fail& fail) {
+  progress_.phase = Phase::kFailed;
+  progress_.failure = fail.cause;
+}
+
+void Ledger::take(const entry::Note& note) {
+  if (note.standing) standings_[note.standing->node] = *note.standing;
+  if (note.newcomer) progress_.newcomer = note.newcomer;
+  if (note.draining) progress_.draining = *note.draining;
+  if (!note.members.empty()) {
+    std::vector<NodeId>& former = progress_.former_members;
+    if (progress_.over()) former.insert(former.end(), noted_members_.begin(), noted_members_.end());
+    std::erase_if(former,
+                  [&](NodeId node) { return note.founding || std::ranges::count(note.members, node) > 0; });
+    noted_members_ = note.members;
+  }
+  if (notes_.size() >= kMostNotes) notes_.erase(notes_.begin());
+  notes_.push_back({progress_.entries - 1, note.saved, note.text});
+}
+
+void Ledger::add_nodes(const Setup& longer) {
+  with_all_nodes_ = &longer;
+  usage_.resize(longer.nodes.size());
+  standings_.resize(longer.nodes.size());
+}
+
+Bytes Ledger::snapshot() const {
+  Snapshot snapshot{progress_,      placement_,     {},        {},
+                    usage_,         timed_until_,   compared_, standings_,
+                    noted_members_, interventions_, backlogs_, old_outcomes_,
+                    notes_,         outcomes_};
+  for (std::size_t sensor = 0; const SampleWindow& source : samples_) {
+    const Feed feed = feed_of(setup_.model.sensors[sensor++]);
+    snapshot.samples.push_back({0, source.from(), source.to(), feed.encode(source.since(source.from()))});
+  }
+  return encode(snapshot);
+}
+
+void Ledger::restore(ByteView bytes) {
+  auto snapshot = decode<Snapshot>(bytes);
+  for (const std::vector<std::uint32_t>& halves : snapshot.halved_outcomes)
+    snapshot.outcomes.emplace_back(halves.begin(), halves.end());
+  check_snapshot(*with_all_nodes_, snapshot);
+  for (std::size_t sensor = 0; sensor < samples_.size(); ++sensor) {
+    const Frame& frame = snapshot.samples[sensor];
+    Raster ticks;
+    feed_of(setup_.model.sensors[sensor]).decode(frame.data, frame.from, frame.to, ticks);
+    samples_[sensor] = SampleWindow(std::move(ticks));
+    outcomes_[sensor] = std::move(snapshot.outcomes[sensor]);
+    if (sensor < snapshot.interventions.size())
+      interventions_[sensor] = std::move(snapshot.interventions[sensor]);
+  }
+  progress_ = std::move(snapshot.progress);
+  placement_ = std::move(snapshot.placement);
+  for (ModuleId module = 0; placement_.version > 0 && module < placement_.holders.size(); ++module)
+    moved_[module] = placement_.version;
+  backlogs_ = std::move(snapshot.backlogs);
+  old_outcomes_ = std::move(snapshot.old_outcomes);
+  while (old_outcomes_.size() < samples_.size())
+    old_outcomes_.emplace_back(progress_.sealed[old_outcomes_.size()] - msg::kMaxTicksBehind);
+  usage_ = std::move(snapshot.usage);
+  timed_until_ = snapshot.timed_until;
+  compared_ = std::move(snapshot.compared);
+  standings_ = std::move(snapshot.standings);
+  add_nodes(*with_all_nodes_);  // the run may have gained some since
+  noted_members_ = std::move(snapshot.noted_members);
+  notes_ = std::move(snapshot.notes);
+}
+
+}  // namespace myelin

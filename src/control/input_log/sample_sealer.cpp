@@ -1,0 +1,542 @@
+#include "control/input_log/sample_sealer.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "control/input_log/offer_check.h"
+#include "control/input_log/padding.h"
+#include "model/limits.h"
+#include "protocol/step_repeat.h"
+
+namespace myelin {
+namespace {
+
+using Kind = msg::Offer::Kind;
+using AnswerOutcome = msg::Answer::Outcome;
+
+// Each chunk ends with a snapshot of the recent samples, which a chunk should outweigh.
+constexpr std::size_t kSealBytesForEachPosition = 8192;
+constexpr Tick kUnpacedStride = 1024;
+constexpr std::size_t kMaxWaiters = 64;
+// A backlog goes through the log a little at a time, or it would drown the heartbeats and depose each leader.
+constexpr std::size_t kValuesUnderWay = 1 << 17;
+// With slow commits that would not keep up with the clock, so more may follow at twice the clock's speed.
+constexpr std::size_t kMaxValuesUnderWay = 1 << 22;
+// Held for a log that has fallen behind the clock.
+constexpr std::size_t kMaxValuesOverdue = 1 << 25;
+// Every member holds them, and every snapshot. All may be for one tick, which is one frame.
+constexpr std::size_t kMaxInterventionValues = 8 * limits::kSampleValues;
+constexpr std::size_t kMaxValuesForwarded = 1 << 15;  // in one message
+constexpr std::size_t kMaxWitnessBacklog = std::size_t{4} << 20;
+// A sensor that gets less has no time to wait for word from a follower either.
+constexpr Tick kMaxGrace = 3;
+// Of older ticks a follower speaks only when it is summoned.
+constexpr Tick kMaxWitnessedTicks = 64;
+// Longer than a take-over from one lost leader, who would be waited for in vain.
+constexpr Tick kOutageTicks = 24;
+// After the last deadline. Once the run is over, no sample gets a marker.
+constexpr Tick kWaitForLastSample = 250;
+
+// What it counts for against the limits on values.
+std::size_t weight(const msg::Offer& offer) { return std::max<std::size_t>(offer.sample.values.size(), 1); }
+
+// Among offers for an open tick the highest wins, whichever came first.
+int rank(const msg::Offer& offer) {
+  return offer.kind == Kind::kNothing ? 0 : 1 + static_cast<int>(offer.of_step);
+}
+
+// A take-over needs about three round trips of the sensor's slack, so a slower network gets shorter strides.
+Tick seal_stride(const Sensor& sensor, const Plan& plan) {
+  const Tick slack = sensor.delay - sensor.deadline;
+  const double spare = static_cast<double>(slack) - 3 * 2 * plan.one_way_ms;
+  return std::clamp<Tick>(slack / 3, 1, static_cast<Tick>(std::fmin(std::fmax(spare / 3, 2), 4)));
+}
+
+}  // namespace
+
+SampleSealer::SampleSealer(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log,
+                           std::uint32_t sensor)
+    : context_(context),
+      ledger_(ledger),
+      search_(search),
+      log_(log),
+      sensor_(sensor),
+      spec_(context.run->model.sensors[sensor]),
+      mode_(context.run->options.sensor_modes[sensor]),
+      // Both cost a little of the sensor's slack. Fewer seals mean fewer messages and syncs.
+      stride_(seal_stride(spec_, context.run->plan)),
+      grace_(std::min<Tick>((spec_.delay - spec_.deadline) / 5, kMaxGrace)) {}
+
+bool SampleSealer::paced_now() const { return context_.run->options.paced && context_.running(); }
+
+// A run that waits for its sensor may skip no tick, in case it is extended.
+Tick SampleSealer::offers_end() const {
+  const Tick end = ledger_.progress().end;
+  return mode_ == SensorMode::kLive ? end : inputs_end(context_.run->options, spec_, end);
+}
+
+Tick SampleSealer::current_tick() const {
+  // A sender may have heard of a seal from another member before this one has applied it.
+  if (!paced_now()) return std::max(sealed(), proposed_);
+  const Progress& progress = context_.progress;
+  return progress.hold +
+         std::max<Nanos>(context_.run_time() - progress.start_of(progress.hold), 0) / kTickLength;
+}
+
+// What is held may have been refused by the leader, for lying past the old end. The rest comes again.
+void SampleSealer::follow_clock() {
+  const std::uint64_t before = std::exchange(clock_, ledger_.progress().clock);
+  if (before == 0 || before == clock_) return;
+  for (const auto& [key, pending] : pending_) search_.drop({sensor_, key});
+  pending_.clear();
+  held_values_ = 0;
+  overdue_.clear();
+  witnessed_ = {};
+  hearing_.reset();
+  summons_ = {};
+}
+
+SampleSealer::Key SampleSealer::key_of(const msg::Offer& offer) const {
+  const bool intervenes = spec_.takes_interventions() && offer.kind != Kind::kNothing;
+  return intervenes ? InterventionBook::key_of(offer.sample) : Key{offer.sample.tick};
+}
+
+void SampleSealer::receive(Peer from, msg::Offers& offers) {
+  follow_clock();
+  watch_gaps();
+  offered_at_ = context_.now;
+  if (offers.asked != 0 && offers.clock == clock_) {
+    answers_[from].asked = offers.asked;
+    answers_[from].clock = clock_;
+  }
+  // Those that the log has taken since the last poll must not count twice against the limit.
+  if (spec_.takes_interventions() && resolved_at_entry_ != ledger_.progress().entries) {
+    resolve();
+    offered_ = true;
+  }
+  for (msg::Offer& offer : offers.offers) take(from, offers, std::move(offer));
+  watch_gaps();
+  if (offers.asked != 0 && is_client(from)) gaps_.hear(from, offers.asked);
+  if (offers.asked != 0 && !is_client(from) && offers.clock == clock_) receive_in_hearing(from, offers);
+  if (offers.unreached != kNoNode && offers.unreached == log_.leader() && log_.leader() != context_.self)
+    pass_on(offers.unreached);
+}
+
+std::optional<msg::Answer> SampleSealer::verdict(const Key& key, const Waiter& waiter) {
+  return waiter.stands_for ? verdicts_.of_repeat(key.tick, *waiter.stands_for)
+                           : verdicts_.answer(key, waiter.fingerprint);
+}
+
+// A refusal must hold for every copy of the offer, whichever member gets it and however late. So it is only
+// for what the log has ruled out, at least under this clock. Anything else that is not held comes again.
+void SampleSealer::take(Peer from, const msg::Offers& offers, msg::Offer offer) {
+  const Waiter waiter{from, fingerprint_of(offer), stands_for(offer)};
+  const Tick tick = offer.sample.tick;
+  if (std::string fault = fault_in_offer(*context_.run, offers, offer); !fault.empty())
+    return refuse(waiter, tick, std::move(fault));
+  const Key key = key_of(offer);
+  if (auto answer = verdict(key, waiter)) return answers_[from].answers.push_back(std::move(*answer));
+  if (offers.clock != 0 && offers.clock != clock_) return;
+  const bool over = ledger_.progress().over();
+  // The last seal may pass the end, and must not turn an earlier refusal into a marker.
+  const bool sealed_before =
+      tick < sealed() && tick >= inputs_end(context_.run->options, spec_, ledger_.progress().end);
+  if (tick >= offers_end() && (over || !sealed_before)) {
+    if (log_.leadership() != 0) refuse(waiter, tick, fmt::format("the run ends before tick {}", tick));
+    return;
+  }
+  if (over || !(is_intervention(key) || has_room(offer))) return;
+  Pending& pending = hold(key, std::move(offer), offers.witnessed && !is_client(from));
+  if (pending.waiters.size() < kMaxWaiters &&
+      std::ranges::find(pending.waiters, waiter) == pending.waiters.end())
+    pending.waiters.push_back(waiter);
+  if (offers.asked != 0) answers_[from].held.emplace_back(tick, waiter.fingerprint);
+}
+
+bool SampleSealer::has_room(const msg::Offer& offer) const {
+  const Tick tick = offer.sample.tick;
+  // A client keeps to half of this, by its own reading of the clock.
+  if (tick > current_tick() + 2 * msg::kMaxTicksAhead) return false;
+  // The log may have stalled, or be unable to take so much.
+  if (std::min(tick, current_tick()) - sealed() >= msg::kMaxTicksBehind) return false;
+  // A sound log trails the clock by the deadline.
+  const Tick behind = std::min(tick, current_tick() - spec_.deadline) - sealed();
+  if (behind < static_cast<Tick>(kMaxValuesOverdue / weight(offer))) return true;
+  // Later samples take no room from one that is due before them.
+  std::size_t values = held_values_ + weight(offer);
+  for (auto later = pending_.rbegin();
+       values > kMaxValuesOverdue && later != pending_.rend() && later->first.tick >= tick; ++later)
+    values -= later->second.offer.sample.values.size();
+  return values <= kMaxValuesOverdue;
+}
+
+// Of the message that is being received. A stall of this process is not the sender's fault.
+Nanos SampleSealer::arrival() const {
+  const Nanos unread = paced_now() ? context_.host.unread_for() : 0;
+  return std::min(context_.now, context_.host.now() - unread);
+}
+
+SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, bool witnessed) {
+  const auto [held, is_first] = pending_.try_emplace(key);
+  Pending& pending = held->second;
+  const Nanos arrived = arrival();
+  if (is_first) {
+    if (is_intervention(key)) {
+      const std::size_t waiting = ledger_.interventions(sensor_).waiting_values() + held_values_;
+      pending.surplus = waiting + offer.sample.values.size() > kMaxInterventionValues;
+      if (pending.surplus) offer = {{key.tick}};
+    }
+    set_offer(pending, std::move(offer));
+    pending.arrived = arrived;
+    pending.gaps = gaps_.total();
+    paced_now() ? judge(pending) : void(unjudged_ = true);
+  } else if (!is_intervention(key) && ((witnessed && !pending.on_time.value_or(false)) ||
+                                       (rank(offer) > rank(pending.offer) && pending.proposed_under == 0))) {
+    set_offer(pending, std::move(offer));
+  } else if (arrived < pending.arrived && offer.sample.values == pending.offer.sample.values) {
+    // The copy that was read first did not tell how long it had waited.
+    pending.arrived = arrived;
+    const bool was_on_time = std::exchange(pending.on_time, std::nullopt).value_or(false);
+    judge(pending);
+    if (was_on_time) pending.on_time = true;
+  }
+  if (pending.certain && arrived == pending.arrived) witnessed_ = std::min(witnessed_, key);
+  if (witnessed) pending.on_time = pending.vouched = true;
+  pending.forwarded = false;
+  offered_ = true;
+  return pending;
+}
+
+void SampleSealer::set_offer(Pending& pending, msg::Offer offer) {
+  held_values_ -= pending.offer.sample.values.size();
+  held_values_ += offer.sample.values.size();
+  pending.offer = std::move(offer);
+}
+
+Nanos SampleSealer::deadline_of(const Pending& pending) const {
+  return context_.progress.start_of(pending.offer.sample.tick + spec_.deadline);
+}
+
+void SampleSealer::judge(Pending& pending) const {
+  if (pending.on_time) return;
+  const Nanos deadline = deadline_of(pending);
+  const Nanos arrived = pending.arrived + gaps_.jumped_since(pending.gaps);
+  // The longer this member has heard no timekeeper, the more its clock may have fallen behind.
+  const Nanos at_most = context_.clock.at_most(arrived);
+  pending.on_time =
+      std::max(context_.clock.time(arrived), at_most - context_.clock.round_trip() / 2) <= deadline;
+  pending.certain = *pending.on_time && at_most <= deadline && !pending.surplus;
+}
+
+// A follower judged by an estimate, which may since have moved forward. Its present one is now the run's
+// clock.
+void SampleSealer::judge_as_timekeeper() {
+  for (auto& [key, pending] : pending_) {
+    if (!pending.on_time.value_or(false) || pending.certain || pending.vouched) continue;
+    pending.on_time = context_.clock.time(pending.arrived) <= deadline_of(pending);
+  }
+}
+
+void SampleSealer::watch_gaps() {
+  if (!unjudged_ || pending_.empty() || !context_.run->options.paced) return void(gaps_ = {});
+  gaps_.look(context_.now);
+  context_.wake_at(context_.now + ClockGaps::kLookPeriod);
+}
+
+void SampleSealer::refuse(const Waiter& waiter, Tick tick, std::string error) {
+  answers_[waiter.peer].clock = clock_;
+  answers_[waiter.peer].answers.push_back(
+      {tick, AnswerOutcome::kError, waiter.fingerprint, std::move(error)});
+}
+
+void SampleSealer::resolve() {
+  resolved_at_entry_ = ledger_.progress().entries;
+  resolved_at_search_ = search_.revision();
+  std::size_t values = 0;
+  msg::Offers missed{.sensor = sensor_, .replayed = mode_ == SensorMode::kReplay, .clock = clock_};
+  const bool over = ledger_.progress().over();
+  const Tick stop = spec_.takes_interventions() || over ? INT64_MAX : sealed();
+  for (auto next = pending_.begin(); next != pending_.end() && next->first.tick < stop;) {
+    auto& [key, pending] = *next;
+    std::erase_if(pending.waiters, [&](const Waiter& waiter) {
+      std::optional<msg::Answer> answer = verdict(key, waiter);
+      if (answer) answers_[waiter.peer].answers.push_back(std::move(*answer));
+      return answer.has_value();
+    });
+    if (pending.waiters.empty() || over) {
+      held_values_ -= pending.offer.sample.values.size();
+      search_.drop({sensor_, key});
+      next = pending_.erase(next);
+      continue;
+    }
+    if (ledger_.has_forgotten(sensor_, key)) search_.want({sensor_, key});
+    // The leader may never have got it, and it needs a marker.
+    if (key.tick < sealed() && !pending.surplus && values < kMaxValuesForwarded &&
+        !std::exchange(pending.forwarded, true))
+      values += weight(missed.offers.emplace_back(pending.offer));
+    ++next;
+  }
+  const NodeId leader = log_.leader();
+  if (!missed.offers.empty() && leader != kNoNode && leader != context_.self)
+    context_.send(leader, std::move(missed));
+}
+
+// In that tick, the whole strides before it are past their deadlines.
+Tick SampleSealer::overdue_in(Tick tick) const {
+  return round_down(std::max<Tick>(tick - spec_.deadline + 1, 0), stride_);
+}
+
+// What is overdue by the time that a witness's word reaches the leader. A sample that comes later is not
+// certain.
+Tick SampleSealer::witness_end() const {
+  return overdue_in(watched_ + context_.clock.round_trip() / 2 / kTickLength);
+}
+
+// The grace is counted in ticks in which this member ran, so after a stall it first reads its sockets.
+void SampleSealer::watch_deadlines() {
+  const Tick tick = current_tick();
+  const bool begun = context_.run_time() >= context_.progress.start_of(tick);
+  if (leadership_ != 0 || !pending_.empty())
+    context_.wake_at(context_.clock.local(context_.progress.start_of(begun ? tick + 1 : tick)));
+  if (!begun || (watched_ == tick && !overdue_.empty())) return;
+  interrupted_ |= tick - watched_ > kOutageTicks;
+  catching_up_to_ = proposed_ + 2 * std::clamp<Tick>(tick - std::exchange(watched_, tick), 1, kBlockTicks);
+  overdue_.push_back(overdue());
+  if (std::ssize(overdue_) > grace_ + 1) overdue_.pop_front();
+  // What holds a sample up on its way here may hold up the witnesses too. Their word gets a tick to follow
+  // the first message that comes through again.
+  const Nanos heard_at = std::min(std::max(log_.heard_at(), offered_at_), context_.now);
+  const Tick silence = (context_.now - heard_at) / kTickLength;
+  heard_past_ = std::exchange(next_heard_past_, overdue_in(tick - silence + 1));
+}
+
+bool SampleSealer::is_due(Held::iterator next) const {
+  return next != pending_.end() && next->first.tick < witness_end();
+}
+
+// One message of what came in time, from `next` on.
+msg::Offers SampleSealer::testimony(Held::iterator& next) const {
+  msg::Offers offers{.sensor = sensor_, .clock = clock_, .witnessed = true};
+  for (std::size_t values = 0; is_due(next) && values < kMaxValuesForwarded; ++next) {
+    if (next->second.certain) values += weight(offers.offers.emplace_back(next->second.offer));
+  }
+  return offers;
+}
+
+// A leader that has every sample seals ahead of the deadlines, so this is seldom needed.
+void SampleSealer::bear_witness() {
+  const NodeId leader = log_.leader();
+  if (grace_ == 0 || overdue_.empty() || leader == kNoNode || leader == context_.self) return;
+  if (std::exchange(witnessed_to_, leader) != leader) witnessed_ = {};
+  witnessed_ = std::max({witnessed_, Key{sealed()}, Key{overdue_.back() - kMaxWitnessedTicks}});
+  auto next = pending_.lower_bound(witnessed_);
+  while (is_due(next) && context_.host.backlog(leader, Channel::kUrgent) < kMaxWitnessBacklog) {
+    if (msg::Offers offers = testimony(next); !offers.offers.empty())
+      context_.send(leader, std::move(offers));
+  }
+  witnessed_ = is_due(next) ? next->first : std::max(witnessed_, Key{witness_end()});
+}
+
+void SampleSealer::hold_hearing() {
+  if (leadership_ == 0 || overdue_.empty()) return;
+  const Tick outage = std::min(overdue(), offers_end()) - proposed_;
+  if (std::exchange(interrupted_, false) && !hearing_ && outage > kOutageTicks) {
+    std::vector<NodeId> others = log_.members();
+    std::erase(others, context_.self);
+    // A take-over that was only a little slow must not take twice as long for that.
+    hearing_.emplace(std::move(others), context_.now,
+                     std::min(outage, 2 * (outage - kOutageTicks)) * kTickLength);
+  }
+  if (!hearing_ || !hearing_->goes_on(context_.now)) return hearing_.reset();
+  for (const NodeId member : hearing_->summon(context_.now))
+    context_.send(member, msg::Offers{.sensor = sensor_, .clock = clock_, .asked = hearing_->id()});
+}
+
+void SampleSealer::receive_in_hearing(NodeId from, const msg::Offers& offers) {
+  if (offers.witnessed) {
+    if (hearing_ && hearing_->id() == offers.asked) hearing_->hear(from, !offers.offers.empty());
+  } else if (summons_.leader != from || summons_.hearing != offers.asked) {
+    summons_ = {from, offers.asked, Key{}};
+  }
+}
+
+// One message a tick, so as not to drown the heartbeats. An empty one is the last.
+void SampleSealer::answer_summons() {
+  if (summons_.leader != log_.leader()) return;
+  if (!summons_.next || overdue_.empty() || std::exchange(summons_.told_in, watched_) == watched_) return;
+  if (context_.host.backlog(summons_.leader, Channel::kBulk) >= kMaxWitnessBacklog) return;
+  auto next = pending_.lower_bound(std::max(*summons_.next, Key{sealed()}));
+  const auto tell = [&](msg::Offers offers) {
+    offers.asked = summons_.hearing;
+    context_.send(summons_.leader, std::move(offers), Channel::kBulk);
+  };
+  if (msg::Offers offers = testimony(next); !offers.offers.empty()) tell(std::move(offers));
+  summons_.next = is_due(next) ? std::optional(next->first) : std::nullopt;
+  if (!summons_.next) tell(testimony(next));
+}
+
+// For a client that cannot reach the leader. At its deadline a large offer would not get there in the grace.
+void SampleSealer::pass_on(NodeId leader) {
+  for (auto next = pending_.lower_bound({sealed()});
+       next != pending_.end() && context_.host.backlog(leader, Channel::kBulk) < kMaxWitnessBacklog; ++next) {
+    Pending& pending = next->second;
+    if (!pending.certain || std::exchange(pending.passed_to, leader) == leader) continue;
+    context_.send(
+        leader, msg::Offers{.sensor = sensor_, .offers = {pending.offer}, .clock = clock_, .witnessed = true},
+        Channel::kBulk);
+  }
+}
+
+// The first tick from that one on that has no offer in time.
+Tick SampleSealer::past_offers(Tick tick, Tick stop) const {
+  for (auto next = pending_.lower_bound({tick}); next != pending_.end() && tick < stop; ++next) {
+    if (is_intervention(next->first)) continue;
+    if (next->first.tick != tick || !next->second.on_time.value_or(true)) break;
+    ++tick;
+  }
+  return tick;
+}
+
+// No module needs the last tick's seal, so it can wait for a sender that is a little behind.
+bool SampleSealer::awaits_last_sample() const {
+  const Tick end = ledger_.progress().end;
+  return context_.run->options.exact_end && !spec_.takes_interventions() && !pending_.contains({end - 1}) &&
+         current_tick() < end + spec_.deadline + kWaitForLastSample;
+}
+
+Tick SampleSealer::sealable(std::optional<Tick> sensed) const {
+  const Progress& progress = ledger_.progress();
+  if (progress.phase != Phase::kRunning || !context_.running()) return proposed_;
+  // A paced run's seal follows the clock however late the modules are. Any other has no reason to run away.
+  Tick limit = std::min(offers_end(), (paced_now() ? sealed() : progress.saved) + kMaxUnsavedTicks);
+  Tick to = limit;
+  Tick stride = kUnpacedStride;
+  if (paced_now()) {
+    if (overdue_.empty()) return proposed_;
+    stride = stride_;
+    // A tick that has its sample need not wait for its deadline.
+    const Tick past_grace =
+        std::min({overdue_.front(), overdue(), grace_ == kMaxGrace ? heard_past_ : kMaxTick});
+    const Tick closed = hearing_ ? proposed_ : std::max(proposed_, past_grace);
+    to = past_offers(closed, current_tick() + 1);
+    if (limit == progress.end && awaits_last_sample()) --limit;
+  } else if (mode_ != SensorMode::kLive) {
+    stride = 1;
+    to = spec_.takes_interventions() && sensed ? *sensed : past_offers(proposed_, limit);
+  }
+  to = std::min(to, limit);
+  return std::max(proposed_, to < offers_end() ? round_down(to, stride)
+                                               : inputs_end(context_.run->options, spec_, progress.end));
+}
+
+// A marker beside an accepted sample would contradict that one's receipt.
+bool SampleSealer::awaits_search(const Key& key) const {
+  return ledger_.has_forgotten(sensor_, key) && !search_.is_absent({sensor_, key});
+}
+
+bool SampleSealer::may_repeat(msg::Fingerprint fingerprint) {
+  if (!last_proposed_) last_proposed_ = verdicts_.last_accepted().value_or(kNoSample);
+  return is_same_sample(*last_proposed_, fingerprint);
+}
+
+void SampleSealer::add_samples(entry::Seal& seal) {
+  std::size_t values = 0;
+  for (auto next = pending_.begin(); next != pending_.end() && next->first.tick < seal.to; ++next) {
+    const Tick tick = next->first.tick;
+    Pending& pending = next->second;
+    if (pending.offer.kind == Kind::kNothing || awaits_search(next->first)) continue;
+    if (values >= (tick >= sealed() && tick < catching_up_to_ ? kMaxValuesUnderWay : kValuesUnderWay)) {
+      seal.to = std::max(seal.from, tick);
+      break;
+    }
+    values += weight(pending.offer);
+    if (pending.proposed_under == leadership_) continue;
+    const bool accepted =
+        tick >= seal.from && pending.offer.kind != Kind::kLate && pending.on_time.value_or(true);
+    if (const auto repeated = stands_for(pending.offer); repeated && !(accepted && may_repeat(*repeated))) {
+      // Another's sample for the tick takes its place when it comes again, and gets the marker.
+      set_offer(pending, {{tick}, Kind::kNothing});
+      pending.proposed_under = 0;
+      continue;
+    }
+    pending.proposed_under = leadership_;
+    const std::vector<float>& sample = pending.offer.sample.values;
+    if (accepted && !sample.empty() && spec_.holds() && context_.run->options.lockstep)
+      last_proposed_ = fingerprint(sample);
+    (accepted ? seal.accepted : seal.late).push_back({tick, sample});
+    if (accepted || !pending.offer.departure || !paced_now()) continue;
+    const Nanos arrived = context_.clock.time(pending.arrived) - context_.progress.start_of(tick);
+    seal.traces.push_back({tick, *pending.offer.departure, trace_time(arrived)});
+  }
+}
+
+// One that is in time need not wait for its tick. One that seems late does, as a witness may yet speak for
+// it.
+void SampleSealer::add_interventions(entry::Seal& seal) {
+  const bool lacks_clock =
+      context_.run->options.paced && ledger_.progress().phase == Phase::kRunning && !paced_now();
+  turns_.forget_before(seal.from);
+  for (auto& [key, pending] : pending_) {
+    if (!is_intervention(key) || pending.proposed_under == leadership_ || awaits_search(key)) continue;
+    const bool open = key.tick >= seal.from && pending.offer.kind != Kind::kLate;
+    const bool accepted = open && pending.on_time.value_or(!lacks_clock);
+    if (open && !accepted && key.tick >= seal.to) continue;
+    pending.proposed_under = leadership_;
+    if (pending.surplus) {
+      seal.refused.push_back(key);
+      continue;
+    }
+    Sample& logged = (accepted ? seal.accepted : seal.late).emplace_back(pending.offer.sample);
+    if (mode_ != SensorMode::kReplay) logged.turn = accepted ? turns_.give(key) : InterventionTurns::kNone;
+  }
+}
+
+void SampleSealer::propose(Tick to) {
+  entry::Seal seal{.sensor = sensor_, .from = proposed_, .to = to};
+  spec_.takes_interventions() ? add_interventions(seal) : add_samples(seal);
+  if (seal.to == seal.from && seal.accepted.empty() && seal.late.empty() && seal.refused.empty()) return;
+  proposed_ = seal.to;
+  propose_padded(log_, std::move(seal), kSealBytesForEachPosition);
+}
+
+void SampleSealer::poll(bool may_log, std::optional<Tick> sensed) {
+  follow_clock();
+  bool changed = std::exchange(offered_, false) || resolved_at_entry_ != ledger_.progress().entries ||
+                 resolved_at_search_ != search_.revision();
+  if (changed) resolve();
+  if (std::exchange(leadership_, log_.leadership()) != log_.leadership()) {
+    proposed_ = sealed();
+    last_proposed_.reset();
+    turns_ = InterventionTurns(ledger_.interventions(sensor_).waiting());
+    hearing_.reset();
+    interrupted_ = true;
+    changed = true;
+    if (leadership_ != 0 && paced_now()) judge_as_timekeeper();
+  }
+  watch_gaps();
+  if (paced_now()) {
+    if (std::exchange(unjudged_, false)) {
+      for (auto& [key, pending] : pending_) judge(pending);
+      changed = true;
+    }
+    watch_deadlines();
+    bear_witness();
+    answer_summons();
+    hold_hearing();
+  }
+  if (leadership_ != 0 && may_log) {
+    const Tick to = sealable(sensed);
+    if (to > proposed_ || changed) propose(to);
+  }
+  for (auto& [peer, answers] : answers_) {
+    answers.sensor = sensor_;
+    // A step asks the leader what is supplied, so no receipt may be ahead of the leader's ledger.
+    if (is_client(peer) && (leadership_ != 0 || !context_.run->options.lockstep))
+      context_.send(peer, std::move(answers));
+  }
+  answers_.clear();
+}
+
+}  // namespace myelin

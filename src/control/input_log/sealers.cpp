@@ -1,0 +1,35 @@
+#include "control/input_log/sealers.h"
+
+#include <algorithm>
+
+namespace myelin {
+
+Sealers::Sealers(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log,
+                 const Coordinator& coordinator)
+    : run_(*context.run), ledger_(ledger), coordinator_(coordinator) {
+  for (std::uint32_t sensor = 0; sensor < run_.model.sensors.size(); ++sensor)
+    sealers_.emplace_back(context, ledger, search, log, sensor);
+}
+
+// No input may follow the entry that ends the run, since its readers stop there.
+bool Sealers::closed() const {
+  const Progress& progress = ledger_.progress();
+  const auto at_end = [&](const SampleSealer& sealer) { return sealer.proposed() >= progress.end; };
+  return progress.over() || coordinator_.ending() ||
+         (coordinator_.proposed_saved() >= progress.end && std::ranges::all_of(sealers_, at_end));
+}
+
+Tick Sealers::proposed() const {
+  return sealers_.empty() ? 0 : std::ranges::min_element(sealers_, {}, &SampleSealer::proposed)->proposed();
+}
+
+void Sealers::poll() {
+  std::optional<Tick> sensed;
+  for (std::size_t sensor = 0; SampleSealer & sealer : sealers_) {
+    sealer.poll(!closed(), sensed);
+    if (run_.options.lockstep && !run_.model.sensors[sensor++].takes_interventions())
+      sensed = std::min(sensed.value_or(kMaxTick), sealer.proposed());
+  }
+}
+
+}  // namespace myelin

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "control/coordinator.h"
+#include "control/input_log/sample_sealer.h"
+
+namespace myelin {
+
+// A member's sealers, one for each sensor.
+class Sealers {
+ public:
+  Sealers(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log,
+          const Coordinator& coordinator);
+
+  void receive(Peer from, msg::Offers& offers) { sealers_[offers.sensor].receive(from, offers); }
+  void poll();
+  // The least of theirs, or 0 without sensors.
+  Tick proposed() const;
+
+ private:
+  bool closed() const;
+
+  const Blueprint& run_;
+  const Ledger& ledger_;
+  const Coordinator& coordinator_;
+  std::vector<SampleSealer> sealers_;
+};
+
+}  // namespace myelin

@@ -1,0 +1,107 @@
+#include "control/repair/member_repair.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "placement/delays.h"
+
+namespace myelin {
+namespace {
+
+constexpr double kMsForEachHeldModule = 0.05;
+
+std::vector<NodeId> members_but(const RunContext& context, NodeId out) {
+  std::vector<NodeId> members = context.members;
+  std::erase(members, out);
+  return members;
+}
+
+// In a zone of its own, and not one of the twins of `out`, which have twice as much to send if that has
+// failed. Otherwise the one that a sample reaches soonest, behind the messages of its modules.
+NodeId best_successor(const RunContext& context, const FailureDetector& detector, NodeId out,
+                      const std::vector<NodeId>& candidates) {
+  std::vector<std::pair<bool, double>> burden;
+  for (const double delay_ms : sample_delays(context.run->nodes)) burden.emplace_back(false, delay_ms);
+  std::vector<double> once_it_computes(burden.size(), computing_member_ms(context.run->nodes));
+  for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
+    for (const Holder& holder : context.placement.holders[module]) {
+      burden[holder.node].first |= context.placement.find(module, out) != nullptr;
+      burden[holder.node].second += kMsForEachHeldModule;
+      if (holder.computes) burden[holder.node].second += std::exchange(once_it_computes[holder.node], 0);
+    }
+  }
+  const std::vector<NodeId> staying = members_but(context, out);
+  return std::ranges::min(candidates, {}, [&](NodeId node) {
+    // The nodes of a lost zone time out one after another.
+    return std::tuple(detector.missed(node), context.run->domains.lost_with(node, staying), burden[node]);
+  });
+}
+
+// One that is only slow still votes. Its successor would not until both others had admitted it.
+bool still_votes(const FailureDetector& detector, NodeId member) {
+  return detector.up(member) && detector.report(member)->trouble.empty() && detector.report(member)->voting;
+}
+
+bool have_whole_log(const FailureDetector& detector, const std::vector<NodeId>& members) {
+  return std::ranges::all_of(members, [&](NodeId member) {
+    return still_votes(detector, member) && detector.report(member)->log_gap == 0;
+  });
+}
+
+}  // namespace
+
+std::optional<MemberChange> repair_members(const RunContext& context, const FailureDetector& detector) {
+  const FailureDomains& domains = context.run->domains;
+  const auto replace = [&](NodeId out, const auto& may_join) -> std::optional<MemberChange> {
+    std::vector<NodeId> candidates;
+    for (NodeId node = 0; node < context.run->nodes.size(); ++node) {
+      if (may_join(node) && !context.progress.is_draining(node)) candidates.push_back(node);
+    }
+    if (candidates.empty()) return std::nullopt;
+    return MemberChange{out, best_successor(context, detector, out, candidates)};
+  };
+  const std::vector<NodeId> followers = members_but(context, context.self);
+  for (const NodeId out : followers) {
+    if (detector.trouble(out).empty() || still_votes(detector, out)) continue;
+    const std::vector<NodeId> staying = members_but(context, out);
+    const auto on_a_third_machine = [&](NodeId node) {
+      return detector.healthy(node) &&
+             std::ranges::none_of(staying, [&](NodeId member) { return domains.same_machine(member, node); });
+    };
+    if (const auto change = replace(out, on_a_third_machine)) return change;
+  }
+  for (const NodeId out : followers) {
+    const std::vector<NodeId> staying = members_but(context, out);
+    if (domains.lost_with(out, staying) == 0 || !have_whole_log(detector, staying)) continue;
+    const auto in_an_empty_zone = [&](NodeId node) {
+      return detector.steady(node) && !detector.missed(node) && domains.lost_with(node, staying) == 0;
+    };
+    if (const auto change = replace(out, in_an_empty_zone)) return change;
+  }
+  return std::nullopt;
+}
+
+std::optional<MemberChange> unseat(const RunContext& context, const FailureDetector& detector,
+                                   const SeatWatch& seats, NodeId out) {
+  const std::vector<NodeId> staying = members_but(context, out);
+  if (out == kNoNode || !detector.up(out) || !have_whole_log(detector, staying)) return std::nullopt;
+  const FailureDomains& domains = context.run->domains;
+  const auto stalled = [&](NodeId node) { return detector.report(node)->usage.stages.stalled.nanos; };
+  // If its disk is to blame, its own figure says nothing.
+  const std::uint64_t most_stalled = std::max({stalled(out) / 2, stalled(staying[0]), stalled(staying[1])});
+  std::vector<NodeId> candidates;
+  for (NodeId node = 0; node < context.run->nodes.size(); ++node) {
+    const auto shares_machine = [&](NodeId member) { return domains.same_machine(member, node); };
+    const bool is_free = !seats.had_a_seat(node) && !context.progress.is_draining(node);
+    const bool is_as_safe = domains.lost_with(node, staying) <= domains.lost_with(out, staying) &&
+                            std::ranges::none_of(context.members, shares_machine);
+    if (is_free && is_as_safe && detector.steady(node) && !detector.missed(node) &&
+        stalled(node) <= most_stalled)
+      candidates.push_back(node);
+  }
+  if (candidates.empty()) return std::nullopt;
+  return MemberChange{out, best_successor(context, detector, out, candidates)};
+}
+
+}  // namespace myelin

@@ -1,0 +1,20 @@
+// How the input log's members follow the nodes' health and their zones.
+#pragma once
+
+#include "control/health/failure_detector.h"
+#include "control/health/seat_watch.h"
+
+namespace myelin {
+
+struct MemberChange {
+  NodeId out;
+  NodeId in;
+};
+
+// Replaces a failed member, or else one that shares its zone with another while a zone has none.
+std::optional<MemberChange> repair_members(const RunContext& context, const FailureDetector& detector);
+// Replaces a follower that keeps stalling, if a node that is likely to do better keeps the zones as safe.
+std::optional<MemberChange> unseat(const RunContext& context, const FailureDetector& detector,
+                                   const SeatWatch& seats, NodeId out);
+
+}  // namespace myelin

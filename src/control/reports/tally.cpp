@@ -1,0 +1,67 @@
+#include "control/reports/tally.h"
+
+#include <algorithm>
+
+#include "protocol/timings.h"
+
+namespace myelin {
+namespace {
+
+Timing first_timing(ModuleId module, std::span<const BlockSummary* const> copies) {
+  Timing timing{module, copies.front()->from, std::vector<TickTiming>(copies.front()->lateness_us.size())};
+  const BlockSummary* before = nullptr;
+  for (std::size_t index = 0; TickTiming & tick : timing.ticks) {
+    const BlockSummary* first =
+        std::ranges::min(copies, {}, [&](const BlockSummary* copy) { return copy->lateness_us[index]; });
+    tick.lateness_us = first->lateness_us[index];
+    // Where a copy was overtaken, the time was lost by whatever held that one up.
+    const Holdups& holdups = before == nullptr || before->holdups.empty() ? first->holdups : before->holdups;
+    if (!holdups.empty()) {
+      tick = {tick.lateness_us, holdups.node, holdups.waited_for[index], holdups.compute_us[index],
+              holdups.stalled_us[index]};
+    }
+    before = first;
+    ++index;
+  }
+  return timing;
+}
+
+}  // namespace
+
+const BlockSummary* find_block(const msg::CopyReport& copy, Tick from, Tick to) {
+  const auto found = std::ranges::lower_bound(copy.blocks, from, {}, &BlockSummary::from);
+  const bool has = found != copy.blocks.end() && found->from == from && found->to == to;
+  return has && copy.status.base <= from ? &*found : nullptr;
+}
+
+void add_module(const RunOptions& options, ModuleId module, std::span<const BlockSummary* const> copies,
+                BlockTally& tally) {
+  const BlockSummary& any = *copies.front();
+  tally.digests.push_back(any.digest);
+  tally.activity += any.activity;
+  const Nanos finished = std::ranges::min(copies, {}, &BlockSummary::finished)->finished;
+  tally.finished = std::max(tally.finished, finished);
+  const auto is_copy = [&](const BlockSummary* copy) { return copy->finished == finished; };
+  if (finished != 0 && std::ranges::all_of(copies, is_copy)) tally.computed_once += any.to - any.from;
+
+  tally.lateness_us.resize(any.lateness_us.size(), kUntimed);
+  std::int64_t latest_us = kUntimed;
+  for (std::size_t index = 0; index < any.lateness_us.size(); ++index) {
+    std::int64_t lateness_us = INT64_MAX;
+    for (const BlockSummary* copy : copies) lateness_us = std::min(lateness_us, copy->lateness_us[index]);
+    tally.lateness_us[index] = std::max(tally.lateness_us[index], lateness_us);
+    latest_us = std::max(latest_us, lateness_us);
+  }
+  if (latest_us > notable_lateness_us(options)) pack_timing(first_timing(module, copies), tally.timings);
+}
+
+void add_tally(const BlockTally& more, BlockTally& tally) {
+  tally.activity += more.activity;
+  tally.finished = std::max(tally.finished, more.finished);
+  tally.computed_once += more.computed_once;
+  tally.lateness_us.resize(more.lateness_us.size(), kUntimed);
+  std::ranges::transform(tally.lateness_us, more.lateness_us, tally.lateness_us.begin(), std::ranges::max);
+  append(tally.timings, more.timings);
+}
+
+}  // namespace myelin

@@ -1,0 +1,275 @@
+#include "engine/cells/cell_kernels.h"
+
+#include <span>
+#include <utility>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "engine/cells/cell_kernels.cpp"
+#include <hwy/foreach_target.h>
+
+#include "engine/cells/cell_calm-inl.h"
+#include "engine/cells/marks-inl.h"
+#include "engine/cells/state_prefetch.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace myelin::engine::HWY_NAMESPACE {
+
+// A step is one long chain of operations. Taking a part for several vectors in turn lets their chains
+// overlap.
+inline constexpr std::uint32_t kTileVectors = 16;
+
+// One population's state and terms.
+template <class Equations, bool kVaries>
+class Cells {
+ public:
+  HWY_INLINE Cells(const CellGroup& group, Column currents, CellState& state)
+      : v_(state.v()),
+        excitation_(state.input(false)),
+        inhibition_(state.input(true)),
+        adaptation_(kAdapts ? state.adaptation() : nullptr),
+        alpha_excitation_(state.alpha(false)),
+        alpha_inhibition_(state.alpha(true)),
+        currents_(currents),
+        columns_(group.terms),
+        shared_(group.shared) {}
+
+  // `read(column)` gives a vector of its values.
+  template <class Read>
+  HWY_INLINE auto terms(Read read) const {
+    return [this, read](Term name)
+               MYELIN_INLINE { return kVaries ? read(columns_[name]) : splat(shared_[name]); };
+  }
+  template <class Read>
+  HWY_INLINE Neurons load(const Read& read) const {
+    const Floats v = read(v_);
+    return {v,
+            read(excitation_),
+            read(inhibition_),
+            kAdapts ? read(adaptation_) : splat(0),
+            read(currents_),
+            hn::IfThenElse(is_held(v), terms(read)(Term::kReset), v),
+            hn::FirstN(kFloat, 0),
+            splat(0),
+            kHasAlpha<Equations> ? read(alpha_excitation_) : splat(0),
+            kHasAlpha<Equations> ? read(alpha_inhibition_) : splat(0)};
+  }
+  HWY_INLINE void prefetch_ahead(std::size_t slot) const {
+    ahead_(v_ + slot);
+    ahead_(excitation_ + slot);
+    ahead_(inhibition_ + slot);
+    if constexpr (kAdapts) ahead_(adaptation_ + slot);
+    if constexpr (kHasAlpha<Equations>) {
+      ahead_(alpha_excitation_ + slot);
+      ahead_(alpha_inhibition_ + slot);
+    }
+    ahead_(currents_.at(slot));
+  }
+  template <class Write>
+  HWY_INLINE void store(const Neurons& n, const Write& write) const {
+    write(n.v, v_);
+    write(n.excitation, excitation_);
+    write(n.inhibition, inhibition_);
+    if constexpr (kAdapts) write(n.adaptation, adaptation_);
+    if constexpr (kHasAlpha<Equations>) {
+      write(n.alpha_excitation, alpha_excitation_);
+      write(n.alpha_inhibition, alpha_inhibition_);
+    }
+  }
+  template <class Lanes>
+  HWY_INLINE void store(const Neurons& n, std::size_t slot, const Lanes& lanes) const {
+    store(n, [&](Floats values, float* array) MYELIN_INLINE { lanes.store(values, array + slot); });
+  }
+
+ private:
+  static constexpr bool kAdapts =
+      std::is_same_v<Equations, Izhikevich> || std::is_same_v<Equations, Adaptive>;
+
+  float* v_;
+  float* excitation_;
+  float* inhibition_;
+  float* adaptation_;
+  float* alpha_excitation_;
+  float* alpha_inhibition_;
+  Column currents_;
+  Terms<Column> columns_;
+  Terms<float> shared_;
+  StatePrefetch ahead_;
+};
+
+struct Adjacent {
+  std::size_t slot;
+  HWY_INLINE Floats operator()(const float* array) const { return hn::Load(kFloat, array + slot); }
+  HWY_INLINE Floats operator()(const Column& column) const { return hn::Load(kFloat, column.at(slot)); }
+};
+
+struct Scattered {
+  Ints slots;
+  HWY_INLINE Floats operator()(const float* array) const { return hn::GatherIndex(kFloat, array, slots); }
+  HWY_INLINE Floats operator()(const Column& column) const {
+    if (column.mask == 0) return splat(*column.values);
+    return hn::GatherIndex(kFloat, column.values, slots - hn::Set(kInt, column.origin));
+  }
+};
+
+// Advances the slots in a list by substeps, and leaves in it the neurons that fire.
+template <class Equations, bool kVaries>
+HWY_NOINLINE NeuronId* take_substeps(const CellGroup& group, Column currents, CellState& state,
+                                     std::span<std::uint32_t> list) {
+  struct Gathered {
+    Ints slots;
+    Neurons neurons;
+    Terms<Floats> terms;
+  };
+  Cells<Equations, kVaries> cells(group, currents, state);
+  const auto terms_of = [&](const Gathered& vector) MYELIN_INLINE {
+    return [&](Term name)
+               MYELIN_INLINE { return kVaries ? vector.terms[name] : cells.terms(Adjacent{})(name); };
+  };
+  const int substeps =
+      substeps_in_step(Equations::kSubsteps, std::is_same_v<Equations, Adaptive> ? 1 : group.steps);
+  // Spare lanes repeat a neuron.
+  std::fill_n(list.data() + list.size(), kWidth, list.back());
+  NeuronId* fired = list.data();
+  Gathered tile[kTileVectors];
+  for (std::size_t first = 0; first < list.size(); first += kTileVectors * kWidth) {
+    const std::span vectors(tile,
+                            std::min<std::size_t>((list.size() - first + kWidth - 1) / kWidth, kTileVectors));
+    for (std::size_t at = first; Gathered & vector : vectors) {
+      vector.slots = hn::BitCast(kInt, hn::LoadU(kWord, &list[std::exchange(at, at + kWidth)]));
+      const Scattered read{vector.slots};
+      vector.neurons = cells.load(read);
+      for (std::size_t term = 0; kVaries && term < static_cast<std::size_t>(Term::kStepLeak); ++term) {
+        if (group.terms.values[term].values != nullptr)
+          vector.terms.values[term] = read(group.terms.values[term]);
+      }
+    }
+    for (int substep = 0; substep < substeps; ++substep) {
+      if constexpr (std::is_same_v<Equations, Adaptive>) {
+        for (Gathered& vector : vectors)
+          vector.neurons.upswing = upswing_at(vector.neurons.moving, terms_of(vector));
+      }
+      for (Gathered& vector : vectors) Equations::substep(vector.neurons, terms_of(vector));
+    }
+    for (std::size_t at = first; Gathered & vector : vectors) {
+      const Mask real = hn::FirstN(kFloat, std::min<std::size_t>(list.size() - at, kWidth));
+      const Mask spikes = hn::And(real, Equations::finish(vector.neurons, terms_of(vector)));
+      cells.store(vector.neurons, [&](Floats values, float* array) MYELIN_INLINE {
+        hn::ScatterIndex(values, kFloat, array, vector.slots);
+      });
+      std::array<std::uint32_t, kLanes> places;
+      const std::uint32_t* end = append_lanes(spikes, std::exchange(at, at + kWidth), places.data());
+      for (const std::uint32_t* place = places.data(); place != end; ++place)
+        *fired++ = list[*place] - group.slots.first + group.first_neuron;
+    }
+  }
+  return fired;
+}
+
+// Advances the calm neurons, and lists the slots of the others.
+template <class Equations, bool kVaries>
+HWY_NOINLINE std::uint32_t* advance_calm(const CellGroup& group, NeuronRange slots, Column currents,
+                                         CellState& state, std::uint32_t* list) {
+  Cells<Equations, kVaries> cells(group, currents, state);
+  Drift drifts[kTileVectors];
+  Marks::Room room;
+  Marks restless(slots, room);
+  for (std::uint32_t first = slots.first / kLanes * kLanes; first < slots.last;
+       first += kTileVectors * kWidth) {
+    const NeuronRange tile = overlap(slots, {first, first + kTileVectors * kWidth});
+    const std::size_t begin = round_down(tile.first, kWidth);
+    Drift* drift = drifts;
+    for (std::size_t slot = begin; slot < tile.last; slot += kWidth)
+      find_drift<Equations>(cells.load(Adjacent{slot}), cells.terms(Adjacent{slot}), *drift++);
+    drift = drifts;
+    for (std::size_t slot = begin; std::is_same_v<Equations, Adaptive> && slot < tile.last; slot += kWidth)
+      find_growth(cells.terms(Adjacent{slot}), *drift++);
+    drift = drifts;
+    for_each_vector_by_lines(tile, [&](std::size_t slot, const auto& lanes) MYELIN_INLINE {
+      Neurons n = cells.load(Adjacent{slot});
+      if (lanes.kPrefetches) cells.prefetch_ahead(slot);
+      const Mask calm = step_calm(Equations(), n, *drift++, cells.terms(Adjacent{slot}));
+      cells.store(n, slot, Partial{lanes.within(calm)});
+      restless.add(lanes.within(hn::Not(calm)));
+    });
+  }
+  return restless.list(0, list);
+}
+
+template <class Equations, bool kVaries>
+HWY_NOINLINE NeuronId* advance_range(const CellGroup& group, NeuronRange slots, Column currents,
+                                     CellState& state, NeuronId* fired) {
+  if constexpr (Equations::kSubsteps > 0) {
+    const std::span list(fired, advance_calm<Equations, kVaries>(group, slots, currents, state, fired));
+    return list.empty() ? fired : take_substeps<Equations, kVaries>(group, currents, state, list);
+  } else {
+    Cells<Equations, kVaries> cells(group, currents, state);
+    const NeuronId slot_to_neuron = group.first_neuron - group.slots.first;
+    constexpr bool kSeldom = requires { requires Equations::kFiresSeldom; };
+    Marks::Room room;
+    Marks marks(slots, room);
+    for_each_vector_by_lines(slots, [&](std::size_t slot, const auto& lanes) MYELIN_INLINE {
+      Neurons n = cells.load(Adjacent{slot});
+      if (lanes.kPrefetches) cells.prefetch_ahead(slot);
+      const Mask spikes = lanes.within(Equations::finish(n, cells.terms(Adjacent{slot})));
+      cells.store(n, slot, lanes);
+      if constexpr (kSeldom) {
+        fired = append_fired(spikes, slot + slot_to_neuron, fired);
+      } else {
+        marks.add(spikes);
+      }
+    });
+    return kSeldom ? fired : marks.list(slot_to_neuron, fired);
+  }
+}
+
+template <class Equations>
+constexpr std::array kAdvance = {advance_range<Equations, false>, advance_range<Equations, true>};
+
+using Kernels = std::remove_const_t<decltype(kAdvance<Izhikevich>)>;
+
+// In the order of Cell. Spike sources have none.
+template <bool kFine>
+constexpr std::array kByCell = {kAdvance<CurrentBased<Exponential, kFine>>,
+                                kAdvance<CurrDelta<kFine>>,
+                                kAdvance<ConductanceBased<Exponential>>,
+                                kAdvance<Adaptive>,
+                                kAdvance<Izhikevich>,
+                                Kernels{},
+                                Kernels{},
+                                kAdvance<CurrentBased<Alpha, kFine>>,
+                                kAdvance<ConductanceBased<Alpha>>};
+
+NeuronId* advance(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
+                  NeuronId* fired) {
+  const Kernels& kernels =
+      (group.steps > 1 ? kByCell<true> : kByCell<false>)[static_cast<std::size_t>(group.cell)];
+  return kernels[group.varies ? 1 : 0](group, slots, currents, state, fired);
+}
+
+void add(NeuronRange slots, float current, float* currents, std::uint32_t origin) {
+  for_each_vector(slots, [&](std::uint32_t slot, const auto& lanes) MYELIN_INLINE {
+    float* place = currents + (slot - origin);
+    lanes.store(hn::Load(kFloat, place) + splat(current), place);
+  });
+}
+
+}  // namespace myelin::engine::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace myelin::engine {
+
+HWY_EXPORT(advance);
+HWY_EXPORT(add);
+
+NeuronId* advance_cells(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
+                        NeuronId* fired) {
+  return HWY_DYNAMIC_DISPATCH(advance)(group, slots, currents, state, fired);
+}
+
+void add_current(NeuronRange slots, float current, float* currents, std::uint32_t origin) {
+  HWY_DYNAMIC_DISPATCH(add)(slots, current, currents, origin);
+}
+
+}  // namespace myelin::engine
+#endif

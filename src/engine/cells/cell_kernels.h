@@ -1,0 +1,16 @@
+// The inner loops that advance neurons.
+#pragma once
+
+#include "engine/cells/cells.h"
+
+namespace myelin::engine {
+
+// Advances some slots of one population by a step. Appends the neurons that fire to `fired`, which has room
+// for 16 more than can, and returns its new end.
+NeuronId* advance_cells(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
+                        NeuronId* fired);
+
+// Adds `current` to currents[slot - origin] for a range of slots.
+void add_current(NeuronRange slots, float current, float* currents, std::uint32_t origin);
+
+}  // namespace myelin::engine

@@ -1,0 +1,193 @@
+#include "engine/delivery/band_input.h"
+
+#include <bit>
+
+namespace myelin::engine {
+
+void BandInput::add(const Bundle& bundle, std::span<const InputChannels::Origin> origins) {
+  for (const Step lag : {0, 1}) {
+    if (!lags_.has_lag(overlap(own_, bundle.targets), lag)) continue;
+    Inflow& inflow = inflows_.emplace_back(&bundle, lag);
+    for (const auto [history, reach] : origins) {
+      MYELIN_CHECK(bundle.min_delay + lag >= reach);
+      history->keep(reach, bundle.min_delay + bundle.delays() - 1 + lag);
+      inflow.histories.push_back(history);
+    }
+  }
+}
+
+BandInput::Channel& BandInput::channel_for(const Inflow& inflow) {
+  const Bundle& bundle = *inflow.bundle;
+  const NeuronRange slots = bundle.slots_of_strip(strip_of(bundle));
+  const auto suits = [&](const Channel& channel) {
+    const Bundle& first = *channel.first->bundle;
+    const int shift = bundle.weights.exponent - first.weights.exponent;
+    return channel.slots.first == slots.first && channel.slots.last == slots.last &&
+           channel.first->lag == inflow.lag && !first.gain && !bundle.gain &&
+           first.weights.inhibitory == bundle.weights.inhibitory && first.receptors == bundle.receptors &&
+           std::bit_width(bundle.weights.largest) + shift <= kSummedWeightBits;
+  };
+  if (const auto found = std::ranges::find_if(channels_, suits); found != channels_.end()) return *found;
+  return channels_.emplace_back(&inflow, slots,
+                                lags_.has_lag(overlap(own_, {slots.first, slots.first + 1}), inflow.lag));
+}
+
+WaitingSynapses& BandInput::waiting_for(const Inflow& inflow) {
+  const Bundle& bundle = *inflow.bundle;
+  Channel& channel = channel_for(inflow);
+  for (WaitingSynapses* waiting : channel.waiting) {
+    if (waiting->bundle->weights == bundle.weights) return *waiting;
+  }
+  const int shift = bundle.weights.exponent - channel.first->bundle->weights.exponent;
+  return *channel.waiting.emplace_back(&waiting_.emplace_back(&bundle, strip_of(bundle), shift));
+}
+
+void BandInput::plan_channels() {
+  feeds_.clear();
+  channels_.clear();
+  waiting_.clear();
+  std::ranges::stable_sort(inflows_, {},
+                           [](const Inflow& inflow) { return inflow.bundle->weights.exponent; });
+  for (Inflow& inflow : inflows_) {
+    const Bundle& bundle = *inflow.bundle;
+    inflow.is_scaled = bundle.gain.has_value();
+    WaitingSynapses& waiting = waiting_for(inflow);
+    if (inflow.histories.empty()) continue;
+    if (bundle.is_queued()) {
+      waiting.words.span(bundle.delays() + steps_);
+    } else {
+      waiting.subrows.span(bundle.delays() + steps_);
+    }
+    Quad counter = bundle.key.round_key(0);
+    counter[2] ^= bundle.strips_before() + strip_of(bundle);
+    const BandedStrip strip{bundle.sources,
+                            bundle.subrows.words_from(strip_of(bundle) * bundle.rows_per_source),
+                            bundle.rows_per_source,
+                            bundle.waits,
+                            bundle.usual_subrow,
+                            bundle.slots_of_strip(strip_of(bundle)).size(),
+                            counter,
+                            bundle.delay_draw,
+                            &waiting};
+    for (const History* history : inflow.histories)
+      feeds_.push_back({history, bundle.min_delay + inflow.lag, strip});
+  }
+  std::ranges::stable_sort(feeds_, {}, [](const Feed& feed) { return feed.strip.waiting; });
+}
+
+// Each of these would otherwise be a miss that waits for the one before.
+void BandInput::prefetch_index() const {
+  Burst burst;
+  burst.add(feeds_.data(), feeds_.size());
+  burst.add(channels_.data(), channels_.size());
+  for (const WaitingSynapses& waiting : waiting_) burst.add(&waiting, 1);
+  burst.fetch();
+  for (const Channel& channel : channels_) {
+    burst.add(channel.first, 1);
+    __builtin_prefetch(static_cast<const void*>(channel.waiting.data()));
+  }
+  for (const WaitingSynapses& waiting : waiting_) {
+    burst.add(&waiting.bundle->targets, 1);
+    burst.add(&waiting.bundle->gain, 1);
+    burst.add(&waiting.bundle->weights, 1);
+    waiting.words.prefetch_index(burst);
+    waiting.subrows.prefetch_index(burst);
+  }
+  burst.fetch();
+}
+
+void BandInput::admit(Step first, std::uint32_t steps, Step ago) {
+  constexpr std::size_t kSpikesWorthPrefetching = 128;
+  if (leaves_cache_) prefetch_index();
+  thread_local std::vector<Arrival> room;
+  if (room.size() < feeds_.size() * steps) room.resize(feeds_.size() * steps);
+  // With no branch on what they find, the searches overlap.
+  std::size_t found = 0;
+  for (const auto& [history, age, strip] : feeds_) {
+    if (ago >= strip.rows_per_source * strip.waits) continue;
+    for (Step due = first; due < first + steps; ++due) {
+      room[found] = {&strip, spikes_among(history->at(due - age), strip.sources), due};
+      found += room[found].spikes.empty() ? 0 : 1;
+    }
+  }
+  const std::span arrivals(room.data(), found);
+  // The tables are in main memory, so all their entries are fetched together first.
+  Burst burst;
+  std::size_t all_spikes = 0;
+  for (const auto& [strip, spikes, due] : arrivals) {
+    const std::size_t bytes =  // that are read
+        ((strip->waits > 1 ? 8 : round_up(strip->rows_per_source, kLanes)) + 1) * strip->table.entry_bytes;
+    all_spikes += spikes.size();
+    for (const NeuronId neuron : spikes) burst.add(strip->entries_of(neuron), bytes);
+  }
+  for (const WaitingSynapses& waiting : waiting_) waiting.subrows.prefetch_sizes(first, steps, burst);
+  burst.fetch();
+  for (const WaitingSynapses& waiting : waiting_) {
+    if (all_spikes < kSpikesWorthPrefetching) break;
+    waiting.words.prefetch_for_pushes(first);
+  }
+  for (auto begin = arrivals.begin(); begin != arrivals.end();) {
+    const auto end = std::find_if(begin, arrivals.end(), [&](const Arrival& arrival) {
+      return arrival.strip->waiting != begin->strip->waiting;
+    });
+    put_in_buckets({std::exchange(begin, end), end}, first);
+  }
+}
+
+std::uint64_t BandInput::deliver(Step step, SumSpace& space, Upcoming& upcoming, CellState& state) {
+  std::uint64_t events = 0;
+  for (const auto& [first, slots, counted, all_waiting] : channels_) {
+    PartialSums* sums = nullptr;
+    for (WaitingSynapses* waiting : all_waiting) {
+      if (!waiting->has(step)) continue;
+      if (sums == nullptr) {
+        // Always the same size, and so the same memory.
+        const std::uint32_t origin = round_down(slots.first, kLanes);
+        sums = &space.open(0, {origin, origin + kWidestBand});
+      }
+      const std::uint64_t summed = sum_buckets(
+          *waiting, step,
+          {sums->sums + (slots.first - sums->origin), slots.first, sums->carries, upcoming, slots});
+      events += counted ? summed : 0;
+      if (summed > 0) sums->touched = slots;
+    }
+    if (sums == nullptr) continue;
+    if (is_empty(sums->touched)) {
+      space.drop(*sums);
+      continue;
+    }
+    const Bundle& bundle = *first->bundle;
+    auto unit = std::bit_cast<float>((bundle.weights.exponent + 127) << 23);
+    if (bundle.gain) unit = static_cast<float>(unit * bundle.gain->at(step - first->lag));
+    const auto carries = bundle.gain ? SumSpace::Carries::kCounted : SumSpace::Carries::kOneByOne;
+    for (const LagRun& run : lags_.lag_runs()) {
+      const NeuronRange reached = overlap(overlap(slots, own_), run.slots);
+      if (run.lag != first->lag || is_empty(reached)) continue;
+      state.for_each_inlet(bundle.receptors, bundle.weights.inhibitory, reached,
+                           [&](NeuronRange some, std::span<const Inlet> inlets) {
+                             space.fold({&sums, 1}, some, unit, inlets, carries);
+                           });
+    }
+  }
+  return events;
+}
+
+void BandInput::restore(Step step) {
+  plan_channels();
+  Step longest = 0;
+  for (const Inflow& inflow : inflows_) longest = std::max<Step>(longest, inflow.bundle->delays());
+  for (Step past = std::max<Step>(step - longest + 1, 0); past < step; ++past) {
+    admit(past, 1, step - past);
+    for (WaitingSynapses& waiting : waiting_) {
+      waiting.words.drop(past);
+      waiting.subrows.drop_before(step);
+    }
+  }
+}
+
+bool BandInput::is_stale() const {
+  return std::ranges::any_of(
+      inflows_, [](const Inflow& inflow) { return inflow.is_scaled != inflow.bundle->gain.has_value(); });
+}
+
+}  // namespace myelin::engine

@@ -1,0 +1,74 @@
+// What banded bundles bring to one band. A spike is looked up once, and its synapses then wait in a bucket
+// for their step. All of that follows from the history of spikes, so none of it is part of the state.
+#pragma once
+
+#include "engine/cells/cells.h"
+#include "engine/delivery/bucket_kernels.h"
+#include "engine/delivery/input_channels.h"
+#include "engine/delivery/partial_sums.h"
+
+namespace myelin::engine {
+
+class alignas(kCacheLine) BandInput {
+ public:
+  // `lags` tells when the layout's cells add their input.
+  BandInput(const SlotLayout& layout, const InputChannels& lags, std::uint32_t band)
+      : lags_(lags),
+        band_(band),
+        own_(layout.own_among(layout.slots_of_bands(band, band + 1))),
+        steps_(layout.module().steps),
+        leaves_cache_(layout.has_wide_bands()) {}
+
+  // As in InputChannels.
+  void add(const Bundle& bundle, std::span<const InputChannels::Origin> origins);
+  // After the last bundle. It leaves the buckets empty.
+  void plan_channels();
+
+  // Takes in the spikes whose least delay ends in these steps, which are at most a tick's. If those were
+  // some steps `ago`, it leaves out the bundles whose delays have all ended since.
+  void admit(Step first, std::uint32_t steps, Step ago = 0);
+  // Then this for each of them. Returns the events that it summed.
+  std::uint64_t deliver(Step step, SumSpace& space, Upcoming& upcoming, CellState& state);
+
+  // Fills the buckets as they were at the start of `step`, once the histories are.
+  void restore(Step step);
+  // Whether a bundle has got or lost a gain, so that restore() is due.
+  bool is_stale() const;
+
+ private:
+  struct Inflow {
+    const Bundle* bundle;
+    Step lag;
+    std::vector<const History*> histories;
+    bool is_scaled = false;  // when the channels were planned
+  };
+  // Strips with the same targets, whose weights are summed in one unit. A bundle with a gain has its own.
+  struct Channel {
+    const Inflow* first;
+    NeuronRange slots;
+    bool counted;  // its events: by the part that has the first target, for that one's lag
+    std::vector<WaitingSynapses*> waiting;
+  };
+  struct Feed {
+    const History* history;
+    Step age;  // of a spike when it is first due
+    BandedStrip strip;
+  };
+
+  std::uint32_t strip_of(const Bundle& bundle) const { return band_ - bundle.first_strip; }
+  void prefetch_index() const;
+  Channel& channel_for(const Inflow& inflow);
+  WaitingSynapses& waiting_for(const Inflow& inflow);
+
+  const InputChannels& lags_;
+  std::uint32_t band_;
+  NeuronRange own_;
+  std::uint32_t steps_;  // in a tick
+  bool leaves_cache_;    // between rounds
+  std::vector<Inflow> inflows_;
+  std::vector<Channel> channels_;
+  std::deque<WaitingSynapses> waiting_;
+  std::vector<Feed> feeds_;
+};
+
+}  // namespace myelin::engine

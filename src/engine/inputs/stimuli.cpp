@@ -1,0 +1,116 @@
+#include "engine/inputs/stimuli.h"
+
+#include <cmath>
+#include <cstring>
+
+#include "base/errors.h"
+#include "engine/cells/cell_kernels.h"
+#include "engine/random/noise_kernels.h"
+#include "model/limits.h"
+
+namespace myelin::engine {
+namespace {
+
+template <class Input>
+std::vector<std::uint32_t> reaching(const std::vector<Input>& inputs, NeuronRange slots) {
+  std::vector<std::uint32_t> indices;
+  for (std::uint32_t index = 0; index < inputs.size(); ++index) {
+    if (!is_empty(overlap(inputs[index].slots, slots))) indices.push_back(index);
+  }
+  return indices;
+}
+
+template <class Input>
+Timetable timetable(const std::vector<Input>& inputs, NeuronRange slots) {
+  std::vector<Timetable::Entry> entries;
+  for (const std::uint32_t index : reaching(inputs, slots)) entries.push_back({&inputs[index].spec, index});
+  return Timetable(std::move(entries));
+}
+
+}  // namespace
+
+Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const SlotLayout& layout)
+    : steps_(model.modules[module].steps) {
+  for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) {
+    const Stimulus& stimulus = model.stimuli[index];
+    if (stimulus.to.module != module) continue;
+    const NeuronRange slots = layout.slots_of(stimulus.to);
+    if (stimulus.kind == Stimulus::Kind::kCurrent) {
+      currents_.push_back({stimulus, slots});
+      if (stimulus.sd > 0)
+        currents_.back().key = std::make_unique<NoiseKey>(model, Purpose::kStimulus, index);
+    } else if (stimulus.rate > 0) {
+      noises_.push_back({stimulus, slots, NoiseKey(model, Purpose::kStimulus, index),
+                         PoissonTable(stimulus.rate / 1000 / steps_, steps_ > 1)});
+    }
+  }
+  for (std::size_t sample = 0; sample < wiring.sensors.size(); ++sample) {
+    const Sensor& sensor = model.sensors[wiring.sensors[sample]];
+    if (sensor.kind != Sensor::Kind::kCurrent) continue;
+    sensors_.push_back({sensor, sample, layout.slots_of(sensor.to), held_.size()});
+    held_.resize(held_.size() + sensor.channels);
+  }
+}
+
+Stimuli::Selection Stimuli::select(NeuronRange slots) const {
+  return {timetable(noises_, slots), timetable(currents_, slots), reaching(sensors_, slots)};
+}
+
+void Stimuli::hold(const std::vector<std::vector<float>>& samples) {
+  for (const SensorInput& sensor : sensors_) {
+    const std::vector<float>& sample = samples[sensor.sample];
+    MYELIN_CHECK(sample.empty() || sample.size() == sensor.spec.channels);
+    // Any finite sample is accepted, and none may leave a neuron with a state that is not finite.
+    std::ranges::transform(sample, held_.data() + sensor.first_held, [&](float value) {
+      return static_cast<float>(
+          std::clamp(value * sensor.spec.gain, limits::kAmplitude.least, limits::kAmplitude.most));
+    });
+  }
+}
+
+void Stimuli::add_noise(const Selection& selection, Step step, NeuronRange slots, CellState& state) const {
+  for (const std::uint32_t index : selection.noises.on(step)) {
+    const Noise& noise = noises_[index];
+    const NeuronRange driven = overlap(slots, noise.slots);
+    if (is_empty(driven)) continue;
+    const auto size = static_cast<float>(std::abs(noise.spec.amplitude));
+    state.for_each_inlet(noise.spec.receptors, noise.spec.amplitude < 0, driven,
+                         [&](NeuronRange some, std::span<const Inlet> inlets) {
+                           for (const auto [inputs, factor] : inlets)
+                             add_poisson(noise.table, noise.key.at(step / steps_), step, some, size * factor,
+                                         inputs);
+                         });
+  }
+}
+
+Column Stimuli::currents(const Selection& selection, Step step, std::span<const float> held,
+                         NeuronRange slots, const Column& offsets, float* scratch) const {
+  const std::span<const std::uint32_t> on = selection.currents.on(step);
+  if (selection.sensors.empty() && on.empty()) return offsets;
+  const std::uint32_t origin = round_down(slots.first, kLanes);
+  for (std::uint32_t slot = origin; slot < slots.last; slot += kLanes) {
+    std::memcpy(scratch + (slot - origin), offsets.at(slot), kLanes * sizeof(float));
+  }
+  for (const std::uint32_t index : on) {
+    const Current& current = currents_[index];
+    const NeuronRange driven = overlap(slots, current.slots);
+    add_current(driven, static_cast<float>(current.spec.amplitude), scratch, origin);
+    if (!current.key) continue;
+    // Drawing it again in each step leaves nothing to save.
+    const Step drawn = current.spec.start_of_interval(step);
+    add_normal(current.key->at(drawn / steps_), drawn, driven, current.spec.sd, scratch, origin);
+  }
+  for (const std::uint32_t index : selection.sensors) {
+    const SensorInput& sensor = sensors_[index];
+    const std::uint32_t width = sensor.slots.size() / sensor.spec.channels;
+    const NeuronRange driven = overlap(slots, sensor.slots);
+    std::uint32_t channel = (driven.first - sensor.slots.first) / width;
+    for (std::uint32_t first = sensor.slots.first + channel * width; first < driven.last; first += width) {
+      add_current(overlap(driven, {first, first + width}), held[sensor.first_held + channel++], scratch,
+                  origin);
+    }
+  }
+  return {scratch, origin, UINT32_MAX};
+}
+
+}  // namespace myelin::engine

@@ -1,0 +1,63 @@
+// What drives a module's neurons besides spikes: Poisson input, currents and sensors.
+#pragma once
+
+#include "engine/cells/cells.h"
+#include "engine/inputs/timetable.h"
+#include "engine/random/poisson.h"
+#include "engine/random/random.h"
+#include "model/wiring.h"
+
+namespace myelin::engine {
+
+class Stimuli {
+ public:
+  // Those that reach some slots of one population.
+  struct Selection {
+    Timetable noises;
+    Timetable currents;
+    std::vector<std::uint32_t> sensors;
+  };
+
+  Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const SlotLayout& layout);
+
+  Selection select(NeuronRange slots) const;
+
+  // One sample for each sensor, or an empty one.
+  void hold(const std::vector<std::vector<float>>& samples);
+  // The current of every channel of every sensor of currents. It is part of the module's state.
+  std::vector<float>& held() { return held_; }
+  const std::vector<float>& held() const { return held_; }
+
+  // Adds the Poisson input that is taken in during `step`.
+  void add_noise(const Selection& selection, Step step, NeuronRange slots, CellState& state) const;
+  // The whole current into each slot, given held() as it was in that step. `scratch` has room for a band.
+  Column currents(const Selection& selection, Step step, std::span<const float> held, NeuronRange slots,
+                  const Column& offsets, float* scratch) const;
+
+ private:
+  struct Noise {
+    const Stimulus& spec;
+    NeuronRange slots;
+    NoiseKey key;
+    PoissonTable table;
+  };
+  struct Current {
+    const Stimulus& spec;
+    NeuronRange slots;
+    std::unique_ptr<NoiseKey> key;  // of a noise current; plain ones can be very many
+  };
+  struct SensorInput {
+    const Sensor& spec;
+    std::size_t sample;  // which of a tick's
+    NeuronRange slots;
+    std::size_t first_held;
+  };
+
+  std::uint32_t steps_;  // in a tick
+  std::vector<Noise> noises_;
+  std::vector<Current> currents_;
+  std::vector<SensorInput> sensors_;
+  std::vector<float> held_;
+};
+
+}  // namespace myelin::engine
