@@ -69,3 +69,19 @@ No quiet machine timed the changes one by one, so they rest on reasons:
 
 - That copying subrows together was the old kernel's main waste. It kept the records and sums of a narrow strip in cache, which was worth as much.
 - That `__builtin_prefetch(p, 1)` asks to write. Without a flag for the processor it is a plain prefetch.
+
+## In real runs, against 0.2.0
+
+These are runs of `benchmarks/learning_rules.py` at 80e65ec9 on a quiet Zen 3 with AVX2, in seconds for a simulated second. Each is the median and range of three in turn with release 0.2.0, of which `dopamine` and `teacher` have two.
+
+| `--rules` | Neurons | Threads | Now | 0.2.0 | Ratio | Goal | Memory, MB |
+|---|---|---|---|---|---|---|---|
+| `multiplicative` | 200,000 | 1 | 3.11 (3.11 to 3.23) | 4.19 (4.02 to 4.67) | 0.74 | 0.75 | 850 |
+| | 200,000 | 7 | 0.79 (0.71 to 0.83) | 1.32 (1.16 to 1.43) | 0.60 | 0.55, **missed** | 870 |
+| `additive` | 50,000 | 1 | 0.94 (0.92 to 0.95) | 6.96 (6.74 to 7.03) | 0.13 | 0.10, **missed** | 230 |
+| `dopamine` | 50,000 | 1 | 1.27 (1.22 to 1.29) | 9.76 (9.20 to 10.3) | 0.13 | 0.12, **missed** | 490 |
+| `teacher` | 50,000 | 1 | 0.88 (0.86 to 0.90) | 2.24 (2.23 to 2.24) | 0.39 | 0.4 | 230 |
+
+On a busy Zen 5 that was limited to AVX2, the engine alone on one thread had ratios of 0.79, 0.06, 0.07 and 0.29 for those four rules.
+Dendritic delays of 1 to 3 take about twice as long as the first row, and exponents of 0.5 three to four times.
+Multiplicative synapses so sparse that a row has one or two take 1.3 times as long as in 0.2.0.
