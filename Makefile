@@ -2,8 +2,8 @@
 
 BUILD ?= build
 JOBS ?= $(shell nproc)
-# A test in Python takes about one core on average, and the other stages need the rest.
-PYTEST_JOBS ?= $(shell echo $$(( (5 * $(JOBS) + 3) / 8 )))
+# A test in Python takes one core on average, but several while its nodes run in real time.
+PYTEST_JOBS ?= $(shell echo $$(( (3 * $(JOBS) + 5) / 8 )))
 
 VENV := .venv/bin
 find_files = $(sort $(shell find $(wildcard $(1)) -type f \( $(2) \)))
@@ -22,6 +22,8 @@ demo: build
 # The stages run side by side, and each prints its output when it ends.
 ifneq ($(filter test,$(MAKECMDGOALS)),)
 MAKEFLAGS += --jobs --keep-going --output-sync
+# The tests of real processes follow the stages that fill every core.
+test-python: | test-cpp $(filter lint,$(MAKECMDGOALS))
 endif
 test: test-cpp test-spec test-python
 

@@ -35,3 +35,10 @@ clang-tidy reads the same large units, so its header filter now takes `.cpp` fil
 
 `.ci/run` then took 13 minutes in a fresh clone on 32 cores, with Debian's packages already installed and a small build running beside it. pytest took 10 of them, with 220 more tests than before.
 At e5a91d6 it took 12 minutes 17 s.
+
+## Not all stages side by side
+
+With 20 tests of real processes beside 16 of `ctest` and 32 jobs of clang-tidy, `.ci/run` took 13 to 16 minutes here. On a slower machine it took 18, and four fault tests failed.
+Each of those was traced by itself. But whole runs here under a load of 60 to 150 had two to four failures each, mostly other ones each time, and mostly where a test no longer set up the situation that it means.
+A load that depends on which stage happens to run is no part of any test. So the tests in Python now follow the other stages, 12 at a time where 0.2.0 had 8. That gives up the aim of 15 minutes.
+`make test PYTEST_JOBS=40` is still a good way to look for races.

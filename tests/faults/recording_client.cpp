@@ -83,9 +83,10 @@ class UnrulySensor {
     }
     while (planned_ < now + kEarly) plan(planned_++);
     while (!plan_.empty() && plan_.begin()->first <= now) {
+      const Tick due = plan_.begin()->first;
       const Planned sample = std::move(plan_.extract(plan_.begin()).mapped());
       // Its own output can hold it up for seconds.
-      if (const Tick reached = run_.tick(); reached > now + kEarly)
+      if (const Tick reached = run_.tick(); reached > due + kEarly)
         fmt::print("behind,,{},,{}\n", clock, reached);
       fmt::print("sent,{},{},{},{},{}\n", ++sent_, clock, sample.kind, sample.tick,
                  fmt::join(sample.values, " "));

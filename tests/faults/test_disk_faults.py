@@ -1,13 +1,16 @@
 """Disks come back empty, old or damaged, or fill up."""
 
+import contextlib
 import re
 import resource
 import time
 
 import pytest
+from harness import wait_until
 from rig import UNFINISHED, copy_disks, flip_a_bit, lose_disk
 
 CHUNK_TICKS = 4096
+CHUNKS = "*/record/*/*/????????"
 TOP_OF_FIRST_LENGTH = 19  # a byte of every stored file
 
 
@@ -23,8 +26,13 @@ def empty(data, _backup):
 
 
 def old(data, backup):
-    lose_disk(data)
-    backup.rename(data)
+    def swapped():
+        lose_disk(data)
+        # A reader of the halted run may have made the folder again, to copy a log there.
+        with contextlib.suppress(OSError):
+            return backup.rename(data)
+
+    wait_until(swapped, "the old disk is in place")
 
 
 def damaged(data, _backup):
@@ -204,9 +212,13 @@ def limit_files(rig, index, size):
 @pytest.mark.parametrize(("role", "copies"), [("leader", 2), ("outsider", 1)])
 def test_one_disk_fills_up(launch, role, copies):
     rig = launch("cluster", 4, copies)
+    rig.until_saving(CHUNK_TICKS)
+    # A node that was found too slow meanwhile has no record until it gets its modules back.
+    rig.until_whole()
     victim = rig.node(role)
+    wait_until(lambda: any(rig.data(victim).glob(CHUNKS)), "the victim has a chunk")
     rig.until_burst(not_before=CHUNK_TICKS + 1000)
-    record = files_in(rig.data(victim), "*/record/*/*/????????")
+    record = files_in(rig.data(victim), CHUNKS)
     # The limit falls inside the next write to the module log.
     limit_files(rig, victim, max(files_in(rig.data(victim), "*/module-log/*")).stat().st_size + 100)
     rig.until_saving()

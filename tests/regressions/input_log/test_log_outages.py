@@ -105,7 +105,12 @@ def test_zeros_at_the_end_of_a_module_log_count_as_a_lost_copy(cli):
 
 def lose_a_disk_beside_a_retired_member(cli):
     """Gives the saved mark."""
-    lab = finished_at_1000(cli, 4, homes=(0, 1))
+    lab = Lab(cli, 4)
+    # So the run does not know n3. Otherwise it gets the seat in 3 s, and `resume` rightly waits for it.
+    lab.relist(0, 1, 2)
+    begin_on_first_three(lab, 1000, homes=(0, 1)).wait()
+    await_verified(cli, "run")
+    time.sleep(1)  # for the nodes to store the end
     lab.shut_down()
     lab.relist(0, 1, 3)
     lab.start()
