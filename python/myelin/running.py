@@ -29,7 +29,7 @@ _BAD_INPUT = 2
 _LAST_WORDS_BYTES = 8192
 _TOLD_STATUS = re.compile(r"myelin ends with status (\d+)\n")
 _STOPPED = re.compile(r"stopped at saved tick \d+\n")
-_UNHEARD = "left without word from the input log"
+_UNHEARD = "ended without an answer from the nodes"
 _FAILED = "myelin: the run failed with"
 _STEPS_NOT_SAVED = re.compile(r"the stop could not save the steps.*")
 

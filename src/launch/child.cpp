@@ -58,13 +58,21 @@ std::string last_words(const std::filesystem::path& log) {
 
 }  // namespace
 
-Child::Child(std::string name, std::vector<std::string> arguments, std::filesystem::path log, bool essential)
-    : name_(std::move(name)), arguments_(std::move(arguments)), log_(std::move(log)), essential_(essential) {}
+Child::Child(std::string name, std::vector<std::string> arguments, std::filesystem::path log, bool essential,
+             bool ends_with_run)
+    : name_(std::move(name)),
+      arguments_(std::move(arguments)),
+      log_(std::move(log)),
+      essential_(essential),
+      ends_with_run_(ends_with_run) {}
 
 std::optional<std::string> Child::tend(Tick saved) {
   if (pid_ != 0) {
     const std::optional<Exit> exit = reap(pid_);
-    return exit ? std::optional(bury(*exit, saved)) : std::nullopt;
+    if (!exit) return {};
+    std::string news = bury(*exit, saved);
+    if (ends_with_run_ && exit->succeeded) return {};
+    return news;
   }
   if (monotonic_now() >= due_) {
     pid_ = spawn_self(arguments_, log_);

@@ -10,8 +10,10 @@ namespace myelin {
 
 class Child {
  public:
-  // A run that goes on without a child is left to, unless that child is `essential`.
-  Child(std::string name, std::vector<std::string> arguments, std::filesystem::path log, bool essential);
+  // A run that goes on without a child is left to, unless that child is `essential`. One that `ends_with_run`
+  // may see the run's end before its parent does, so its success is no news.
+  Child(std::string name, std::vector<std::string> arguments, std::filesystem::path log, bool essential,
+        bool ends_with_run = false);
 
   pid_t pid() const { return pid_; }  // 0 while it is not running
 
@@ -30,6 +32,7 @@ class Child {
   std::vector<std::string> arguments_;
   std::filesystem::path log_;
   bool essential_;
+  bool ends_with_run_;
   pid_t pid_ = 0;
   Nanos started_ = 0;
   Nanos due_ = 0;

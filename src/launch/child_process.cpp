@@ -107,7 +107,8 @@ std::optional<Exit> reap(pid_t child) {
   if (waitpid(child, &status, WNOHANG) == 0) return {};
   if (WIFEXITED(status)) {
     const int code = WEXITSTATUS(status);
-    return Exit{.failed = code != 0, .description = fmt::format("exit status {}", code)};
+    return Exit{
+        .failed = code != 0, .succeeded = code == 0, .description = fmt::format("exit status {}", code)};
   }
   return Exit{.failed = WTERMSIG(status) != SIGKILL, .description = strsignal(WTERMSIG(status))};
 }

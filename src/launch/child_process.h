@@ -31,6 +31,7 @@ std::string last_argument_of(pid_t process);
 
 struct Exit {
   bool failed = false;  // by its own doing: it was neither killed nor asked to end
+  bool succeeded = false;
   std::string description;
 };
 

@@ -30,7 +30,7 @@ LocalProcesses::LocalProcesses(RunFolder& folder)
   if (folder.manifest().local) add_nodes();
   for (const std::string& command : clients_of(*folder.setup(), folder.manifest())) {
     clients_.emplace_back("the " + command, std::vector{command, folder.path().string()},
-                          logs_ / (command + ".log"), true);
+                          logs_ / (command + ".log"), true, command == "feeder");
   }
 }
 

@@ -34,7 +34,7 @@ void PartialFolder::move_entries() {
   const std::vector<fs::path> entries(fs::directory_iterator(path_), {});
   for (const fs::path& entry : entries) {
     if (const fs::path place = out_ / entry.filename(); exists(fs::symlink_status(place)))
-      throw InputError(place.string() + " has come in the way");
+      throw InputError(place.string() + " has appeared meanwhile, and is in the way");
   }
   const auto move_out = [&](const fs::path& name) {
     fs::rename(path_ / name, out_ / name);

@@ -136,7 +136,7 @@ bool Supervisor::run(std::function<void()> on_root) {
     line_.note("stopped before the run began");
   } else {
     line_.note(fmt::format("{} with {} ticks saved; `myelin resume` goes on from there",
-                           progress.over() ? "stopped" : "left without word from the input log", ticks));
+                           progress.over() ? "stopped" : "ended without an answer from the nodes,", ticks));
   }
   return complete;
 }
@@ -279,7 +279,7 @@ void Supervisor::check_going() {
   left_waiting_ = under_way_ && last_.led && last_.progress.reopening && !last_.progress.over() &&
                   last_.absent.size() == 1 && std::ranges::count(attempt_.gone, last_.absent.front()) > 0;
   if (left_waiting_) {
-    throw NeedsFounding("the input log is founded anew without " + last_.absent.front(),
+    throw NeedsFounding("rebuilding the input log without " + last_.absent.front(),
                         {attempt_.gone, true, attempt_.nodes_searched});
   }
   // Only a founding looks for a module's state beyond its holders.
@@ -337,7 +337,7 @@ void Supervisor::check_members() {
   hopeful_ = now;
   // The run was still live when this command looked, so nothing was founded.
   if (now - absent_since_ > kSecond && std::ranges::count(attempt_.gone, last_.absent.front()) > 0)
-    throw NeedsFounding("the input log is founded anew without " + last_.absent.front(), attempt_);
+    throw NeedsFounding("rebuilding the input log without " + last_.absent.front(), attempt_);
   const bool starting = folder_.manifest().local && !last_.any_disk_failed;
   if (now - absent_since_ < (starting ? kTimeToStartLocally / 2 : kTimeToReach)) return;
   throw RunError(

@@ -66,7 +66,7 @@ def test_a_node_that_missed_a_resume_does_not_shorten_the_run(myelin, cluster):
     commands += [["replay", "--out", "again"]]
     for reader in [myelin.start(name, "run", *rest) for name, *rest in commands]:
         reader.wait(status=1)
-    assert "no word of it from n0, n1" in myelin.background[-1].stderr()
+    assert "no answer from n0, n1" in myelin.background[-1].stderr()
     status = json.loads(myelin("status", "run", "--json", status=1).stdout)
     assert (status["phase"], status["saved_ticks"]) == ("unknown", None)
     assert {entry["copies"] for entry in status["short_of_copies"]} == {None}

@@ -21,7 +21,8 @@ std::optional<LogCopy> log_of(Files& files, RunId run) {
 }
 
 void check_not_superseded(std::uint32_t stored, std::uint32_t wanted) {
-  if (stored > wanted) throw RunError("its input log has been founded anew since: try the command again");
+  if (stored > wanted)
+    throw RunError("another command has rebuilt its input log meanwhile: try the command again");
 }
 
 void store_roster(Files& files, RunId run, const msg::Roster& roster) {

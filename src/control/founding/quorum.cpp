@@ -223,19 +223,20 @@ class QuorumCheck {
 
   std::string doubt() const {
     const std::string silence =
-        silent_.empty() ? "" : ", and there is no word of it from " + listed(result_.needed);
+        silent_.empty() ? "" : ", and there is no answer from " + listed(result_.needed);
     const Tick reach = std::max(result_.saved, logs_ ? newest().saved_at_end : 0);
     if (folder_.generation >= result_.generation && folder_.saved > reach)
-      return fmt::format("the run's command saw {} as the saved mark{}", folder_.saved, silence);
+      return fmt::format("the run was seen to have saved up to tick {}{}", folder_.saved, silence);
     if (!silent_.empty() && std::max(folder_.generation, unseen_generation_) > result_.generation)
-      return "the input log has been founded anew" + silence;
+      return "a later command has rebuilt the input log" + silence;
     if (has_quorum() || end_is_undisputed()) return {};
     if (silent_.empty()) return "fewer than two members of the input log still have it";
     std::string doubt =
         fmt::format("that takes {} members of the input log{}", over_ ? "two" : "all three", silence);
     for (const std::string& name : result_.members) {
       if (const ReplicaState* log = find(name); log != nullptr && log->lost_log())
-        doubt += fmt::format("; {} has {}", name, log->has_log() ? "a damaged one, or a copy" : "none");
+        doubt += fmt::format("; {} has {}", name,
+                             log->has_log() ? "only a damaged or unchecked copy of it" : "lost its copy");
     }
     return doubt;
   }

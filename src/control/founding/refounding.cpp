@@ -150,7 +150,7 @@ class Planner {
     if (absent.empty()) return;
     plan.needed.assign(absent.begin(), absent.end());
     plan.doubt =
-        fmt::format("that takes all three members of the input log{}, and there is no word of it from {}",
+        fmt::format("that takes all three members of the input log{}, and there is no answer from {}",
                     plan.over ? " that ended the run" : "", fmt::join(absent, ", "));
   }
 
@@ -209,7 +209,7 @@ class Planner {
     std::vector<std::string> names(members.size());
     std::ranges::transform(members, names.begin(), [&](NodeId node) { return run_.nodes[node].name; });
     return {.saved = saved,
-            .text = fmt::format("the input log is founded anew on {}", fmt::join(names, ", ")),
+            .text = fmt::format("the input log is set up again on {}", fmt::join(names, ", ")),
             .members = members,
             .founding = true};
   }

@@ -139,7 +139,7 @@ TEST_P(LifeCycle, AStopWithoutTwoMembersLosesNothingThatTheyHold) {
   const Tick saved = site.view().progress().saved;
   for (const NodeId member : {members[0], members[1]}) site.world()[member].lose_power();
   site.start(members[2]);
-  EXPECT_THAT([&] { site.stop(); }, testing::ThrowsMessage<RunError>(testing::HasSubstr("no word of it")));
+  EXPECT_THAT([&] { site.stop(); }, testing::ThrowsMessage<RunError>(testing::HasSubstr("no answer from")));
   for (const NodeId member : {members[0], members[1]}) site.start(member);
   site.world().run_for(3 * kSecond);
   EXPECT_GE(site.stop().saved, saved);

@@ -91,7 +91,7 @@ TEST_F(Folder, RaisesDoubtOnlyWithAGenerationThatThisReleaseStored) {
   folder.adopt({1 << 16, folder.setup()->nodes});
   EXPECT_EQ(find_quorum(nodes, hints_of(folder)).doubt, "");
   folder.adopt({2 << 16, folder.setup()->nodes, {{2 << 16, 0, 0}}});
-  EXPECT_THAT(find_quorum(nodes, hints_of(folder)).doubt, HasSubstr("founded anew"));
+  EXPECT_THAT(find_quorum(nodes, hints_of(folder)).doubt, HasSubstr("rebuilt the input log"));
 }
 
 }  // namespace

@@ -89,7 +89,7 @@ TEST_F(QuorumTest, AnEndedRunIsReadWithoutOneMemberUnlessEitherOtherShowsAReopen
 TEST_F(QuorumTest, OnlyAnIntactLogCountsBesideASilentMember) {
   for (const ReplicaState& flawed : {kEmpty, ended(50, Log::kPartial)}) {
     const Quorum found = weighed({{"a", ended(50)}, {"b", flawed}, {"c", kSilent}, {"d", ended(50)}});
-    EXPECT_THAT(found.doubt, HasSubstr("no word of it from c; b "));
+    EXPECT_THAT(found.doubt, HasSubstr("no answer from c; b "));
   }
 }
 
