@@ -196,3 +196,8 @@ The tests in `test_idle_holders` need a live `resume`, so they cannot pause it. 
 | `test_one_disk_fills_up` | Its victim had lost its modules for being slow, so it had no record to keep | The victim is chosen once the run is whole, and must have a chunk. The fault and the checks are the same |
 | `test_a_run_goes_on_after_one_loss_beside_a_node_that_was_down_for_its_resume` | When `verify` took 3 s, the fourth node became a member, and `resume` was rightly refused without it | The run does not know that node, so it stays an outsider, as the test means it to |
 | `check_samples_are_answered` | A sender that was seconds behind sent old samples just as the run stopped. It told the run's tick only if it had fallen behind within one turn of its loop | It tells whenever a sample leaves over 300 ticks after its time. The checker is unchanged |
+
+## Plainer messages
+
+Four assertions follow a change of words, and check the same refusal with the same nodes. "No word of it from" became "no answer from" in `quorum_test.cpp`, `life_cycle_test.cpp` and `test_whole_or_nothing.py`.
+"Founded anew" became "rebuilt the input log" in `run_folder_test.cpp`.

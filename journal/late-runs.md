@@ -17,7 +17,7 @@ A trace of every copy's tick showed:
 ## The design
 
 Nodes order their copies by how far the twin is (`realtime/precedence`). The leader balances the leads by measured cost and calls helpers (`control/lead_planner`), and compares machines over
-the same ticks (`control/speed_gauge`). [The manual](../docs/operations/moving-modules.md#when-the-run-is-late) has the rules. The verdict for a punctual twin, and the lasting moves, kept their own rules under the same controller.
+the same ticks (`control/speed_gauge`). [The manual](../docs/internals/controller.md#when-the-run-is-late) has the rules. The verdict for a punctual twin, and the lasting moves, kept their own rules under the same controller.
 
 Worst lateness in ms; ticks until on time. Medians of five seeds. "Before" had smaller checkpoints on a slower wire, and lacked the timetable for frames, so it is not the controller's gain alone.
 
