@@ -1,6 +1,7 @@
 """A cluster's nodes on this machine, and the faults that can strike them."""
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -13,6 +14,7 @@ from typing import IO
 from program import BenchmarkError, Process, Program
 
 FAULT_S = 5
+MOST_NODES = 253  # on wires, where the next address is the clients'
 INSIDE = "MYELIN_BENCHMARK_HAS_OWN_NETWORK"
 
 
@@ -34,6 +36,9 @@ class LocalCluster:
     def __init__(self, myelin: Program, folder: Path, stack: ExitStack, errors: IO[str]) -> None:
         self.file = folder / "cluster.toml"
         self._myelin, self._stack, self._errors = myelin, stack, errors
+        self.zones: dict[int, str | None] = {}  # of each listed node
+        self._threads, self._exclusive = 1, False
+        self._wire_mbit: int | None = None
         self._prefixes: dict[int, list[str]] = {}
         self._nodes: dict[int, Process] = {}
         self._cores: dict[int, list[int]] = {}
@@ -43,24 +48,53 @@ class LocalCluster:
         """Gives a node cores of its own, before it starts."""
         self._cores[index] = cores
 
-    def start(self, nodes: int, threads: int, wire_mbit: int | None) -> None:
-        network = IPv4Address("10.0.0.0" if wire_mbit else f"127.{os.getpid() % 250 + 1}.0.0")
+    def start(
+        self, nodes: int, threads: int, wire_mbit: int | None, zones: int = 0, shared: bool = False
+    ) -> None:
+        """The nodes take turns in the zones."""
+        self._threads, self._wire_mbit = threads, wire_mbit
         self._myelin.output("keygen", self.file.with_name("key"))
-        tables = (
-            f'[[node]]\nname = "n{index}"\naddress = "{network + index + 1}:7400"\nthreads = {threads}\n'
-            for index in range(nodes)
-        )
         # An earlier release, which may take turns with this one, gives a run every node unasked.
-        exclusive = "exclusive = true\n" if "drain" in self._myelin.output("cluster", "--help") else ""
-        self.file.write_text('key_file = "key"\n' + exclusive + "".join(tables))
+        self._exclusive = not shared and "drain" in self._myelin.output("cluster", "--help")
+        self.zones = {index: f"z{index % zones}" if zones else None for index in range(nodes)}
+        self._write_file()
         if wire_mbit:
             _configure("ip link add name switch up type bridge")
-            _configure(f"ip address add {network + 254}/24 dev switch")
+            _configure(f"ip address add {self._host(MOST_NODES)}/24 dev switch")
+            # A bridge would take the address of one of its ports, and change it when that one is cut.
+            _configure("ip link set switch address 02:00:00:00:00:01")
             _configure("ip link set lo up")
         for index in range(nodes):
-            if wire_mbit:
-                self._plug_in(index, str(network + index + 1), wire_mbit)
-            self._start_node(index)
+            self._start_machine(index)
+
+    def add(self, index: int, zone: str | None) -> None:
+        """Lists a new node, and starts it."""
+        self.zones[index] = zone
+        self._write_file()
+        self._start_machine(index)
+
+    def remove(self, index: int) -> None:
+        self.destroy(index)
+        del self.zones[index]
+        self._write_file()
+
+    def _host(self, index: int) -> IPv4Address:
+        return IPv4Address("10.0.0.1" if self._wire_mbit else f"127.{os.getpid() % 250 + 1}.0.1") + index
+
+    def _write_file(self) -> None:
+        text = 'key_file = "key"\n' + "exclusive = true\n" * self._exclusive
+        for index, zone in self.zones.items():
+            text += f'[[node]]\nname = "n{index}"\naddress = "{self._host(index)}:7400"\n'
+            text += f"threads = {self._threads}\n" + (f'zone = "{zone}"\n' if zone else "")
+        # Commands that are running read it too.
+        draft = self.file.with_suffix(".draft")
+        draft.write_text(text)
+        draft.replace(self.file)
+
+    def _start_machine(self, index: int) -> None:
+        if self._wire_mbit:
+            self._plug_in(index, str(self._host(index)), self._wire_mbit)
+        self.start_node(index)
 
     def _spawn(self, command: list[str]) -> Process:
         process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=self._errors, text=True)
@@ -80,7 +114,7 @@ class LocalCluster:
         _configure("ip link set wire up", inside)
         _configure(f"tc qdisc add dev wire root tbf rate {mbit}mbit burst 16k latency 100ms", inside)
 
-    def _start_node(self, index: int) -> None:
+    def start_node(self, index: int) -> None:
         name = f"n{index}"
         node = ["node", "--cluster", self.file, "--name", name, "--data", self.file.with_name(name)]
         prefix = self._prefixes.get(index, [])
@@ -93,6 +127,12 @@ class LocalCluster:
 
     def lose(self, index: int) -> None:
         self._nodes[index].kill()
+
+    def destroy(self, index: int) -> None:
+        """Loses its disk too."""
+        self.lose(index)
+        self._nodes[index].wait()
+        shutil.rmtree(self.file.with_name(f"n{index}"))
 
     def crowd(self, index: int, loops_on_a_core: int) -> None:
         """Starts busy loops on the cores of a confined node."""
@@ -109,7 +149,7 @@ class LocalCluster:
     def kill(self, index: int) -> None:
         self.lose(index)
         time.sleep(FAULT_S)
-        self._start_node(index)
+        self.start_node(index)
 
     def pause(self, index: int, seconds: float = FAULT_S) -> None:
         self._nodes[index].send_signal(signal.SIGSTOP)

@@ -19,7 +19,8 @@ OVER = ("finished", "failed")
 
 
 class Recorder:
-    def __init__(self, clients, folder, sensors=None):
+    def __init__(self, clients, folder, sensors=None, status_gap_s=STATUS_GAP_S):
+        self.status_gap_s = status_gap_s
         self.clients = clients
         self.history = HistoryWriter(folder)
         self.processes = {}
@@ -80,7 +81,7 @@ class Recorder:
     def watch_status(self):
         last_round = False
         while not (last_round or self.aborted):
-            last_round = self.closing.wait(STATUS_GAP_S)
+            last_round = self.closing.wait(self.status_gap_s)
             printed = self.session("status", self.clients.myelin("status", "--json"))
             text = "".join(line for lines in printed for line in lines)
             if self.processes["status"].returncode == 0:
@@ -107,11 +108,13 @@ def main():
     add_common_arguments(parser)
     parser.add_argument("--sensor", action="append", help="send to this one only, as beside a rover")
     parser.add_argument("--until", type=int, default=0, metavar="TICK", help="outlast an earlier end too")
+    parser.add_argument("--status-gap", type=float, default=STATUS_GAP_S, metavar="SECONDS")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     while not all((options.run / name).exists() for name in ["run.json", "model.toml"]):
         time.sleep(0.02)
-    recorder = Recorder(Clients(options.myelin, options.run), options.history, options.sensor)
+    clients = Clients(options.myelin, options.run)
+    recorder = Recorder(clients, options.history, options.sensor, options.status_gap)
     try:
         while recorder.phase() not in OVER or recorder.status["saved_ticks"] < options.until:
             time.sleep(STATUS_GAP_S)
