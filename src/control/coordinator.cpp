@@ -181,7 +181,7 @@ void Coordinator::watch_seats() {
   seats_.see_members(log_.members(), context_.now);
   const bool sensing =
       context_.run->options.paced && !context_.run->model.sensors.empty() && context_.running();
-  if (!leads() || !sensing) return seats_.suspend();
+  if (!leads() || !sensing || context_.far_behind()) return seats_.suspend();
   for (const NodeId member : log_.members()) {
     if (member != context_.self)
       seats_.see_vote(member, log_.synced_by(member), ledger_.progress().entries, context_.now);
@@ -317,6 +317,7 @@ void Coordinator::add_usage(entry::Save& save) {
 void Coordinator::review() {
   // A finished run is still repaired: its record must outlive further losses too.
   if (ledger_.progress().phase == Phase::kFailed || context_.now - kSettleTime < context_.led_since) return;
+  if (detector_.awaits_news_of_leader(ledger_)) return;
   if (notes_under_way_ == 0) {
     for (entry::Note& next : next_notes(*context_.run, ledger_, detector_, log_.members()))
       note(std::move(next));

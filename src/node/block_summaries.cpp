@@ -9,6 +9,9 @@ constexpr std::size_t kUnpacedSummaries = 128;
 // While it stands still, such as after a failure, long reports would only keep the members from sealing.
 constexpr std::size_t kStalledSummaries = 2;
 constexpr Nanos kStall = 100 * kMillisecond;
+// One move of the mark takes in some 220 late blocks, of all modules together. This is enough for three.
+constexpr std::size_t kLateSummariesOfAllModules = 660;
+constexpr std::size_t kLeastLateSummaries = 4;
 
 // A node's report counts only at the move after next. So where moves are rare, because of far links or a slow
 // disk, it must name all that the clock adds in two of their gaps, and as much again to catch up.
@@ -36,6 +39,9 @@ std::vector<BlockSummary> summarize_unsaved(const RunContext& context, const Tai
                                             const SavingRhythm& rhythm, std::size_t most) {
   most =
       std::min(most, context.run->options.paced ? paced_summaries(rhythm, context.now) : kUnpacedSummaries);
+  if (context.far_behind())
+    most = std::min(most, std::max<std::size_t>(kLateSummariesOfAllModules / context.run->model.part_count(),
+                                                kLeastLateSummaries));
   const Tick stop = std::min(durable, saving_end(context.run->options, context.progress));
   std::vector<BlockSummary> summaries;
   for (Tick from = std::max(context.progress.saved, tail.base()); from < stop && summaries.size() < most;

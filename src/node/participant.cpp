@@ -77,8 +77,11 @@ void Participant::from_node(NodeId from, Message& message) {
                  [&](const msg::Consensus& consensus) { member_.receive(from, consensus); },
                  [&](msg::Reports& reports) {
                    MYELIN_WELL_FORMED(reports.reports.front().usage.node == from);
+                   if (reports.wants_receipt && from != context_.self)
+                     context_.send(from, msg::ReportReceipt{reports.reports.front().sent});
                    reports.to_relay ? reporter_.relay(from, reports) : member_.receive(from, reports);
                  },
+                 [&](const msg::ReportReceipt& receipt) { reporter_.receive(from, receipt); },
                  [&](const msg::Standing& standing) {
                    if (Membership* membership = member_.membership()) membership->receive(from, standing);
                  },
@@ -142,7 +145,7 @@ std::optional<std::string> Participant::next_recruit() {
 
 void Participant::disconnected(Peer peer) {
   context_.update_now();
-  if (!is_client(peer)) return reporter_.links().disconnected(peer);
+  if (!is_client(peer)) return reporter_.disconnected(peer);
   port_.post([peer](Scheduler& scheduler) { scheduler.forget(peer); });
   server_.forget(peer);
 }

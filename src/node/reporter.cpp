@@ -1,6 +1,7 @@
 #include "node/reporter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "control/health/time_outs.h"
@@ -129,6 +130,11 @@ void Reporter::invited(NodeId member, const msg::Invite& invite) {
   if (invite.from_leader && context_.running()) shun_relay();
 }
 
+void Reporter::disconnected(NodeId node) {
+  links_.disconnected(node);
+  flow_.forget(node);
+}
+
 void Reporter::shun_relay() {
   shunned_ = relay_;
   shunned_until_ = context_.now + kShunTime;
@@ -184,6 +190,23 @@ NodeId Reporter::choose_relay() {
   return kNoNode;
 }
 
+// A run that saves in time spends no messages on receipts.
+bool Reporter::may_be_queuing() const {
+  if (!context_.running()) return false;
+  const Progress& progress = context_.progress;
+  return context_.run->options.paced ? context_.run_time() > progress.start_of(progress.saved) + kSecond
+                                     : context_.now > unacknowledged_.front() + kSecond;
+}
+
+bool Reporter::is_congested(NodeId receiver) const {
+  const Blueprint& run = *context_.run;
+  const Nanos one_way =
+      run.options.link_delay + run.options.link_jitter +
+      static_cast<Nanos>(std::fmin(std::fmax(run.plan.one_way_ms, 0) * kMillisecond, kSecond));
+  return context_.host.backlog(receiver, Channel::kUrgent) > kMostBacklog ||
+         flow_.owes_receipt(receiver, context_.now - 2 * one_way - kReportGap / 2);
+}
+
 void Reporter::send(msg::Report report) {
   count_usage();
   if (serial_ % kReportsForMemory == 0) usage_.peak_memory = context_.host.peak_memory();
@@ -220,13 +243,17 @@ void Reporter::send(msg::Report report) {
   reports.to_relay = relay != kNoNode;
   std::vector<NodeId> receivers = reports.to_relay ? std::vector{relay} : context_.members;
   sent_to_.resize(context_.run->nodes.size(), context_.now);
+  reports.wants_receipt = may_be_queuing();
+  if (!reports.wants_receipt) flow_ = {};
   // The next report says it all again. In a queue this one would only grow old, and hold up the input log.
   // But frames can keep a queue full for good, and this node must not pass for dead.
   std::erase_if(receivers, [&](NodeId node) {
-    return node != context_.self && context_.host.backlog(node, Channel::kUrgent) > kMostBacklog &&
-           context_.now < sent_to_[node] + kLongBreak;
+    return node != context_.self && is_congested(node) && context_.now < sent_to_[node] + kLongBreak;
   });
-  for (const NodeId node : receivers) sent_to_[node] = context_.now;
+  for (const NodeId node : receivers) {
+    sent_to_[node] = context_.now;
+    if (reports.wants_receipt) flow_.ask(node, context_.now);
+  }
   context_.send(receivers, std::move(reports));
   context_.wake_at(context_.now + kLeastReportGap);
 }

@@ -7,6 +7,7 @@
 #include "control/reports/relay_tree.h"
 #include "node/gathering.h"
 #include "node/link_watch.h"
+#include "node/report_flow.h"
 #include "node/tick_port.h"
 
 namespace myelin {
@@ -20,6 +21,8 @@ class Reporter {
   // Returns what it says to this node.
   std::optional<msg::Notice> receive(NodeId from, msg::Bulletin& bulletin);
   void relay(NodeId from, msg::Reports& reports);
+  void receive(NodeId from, const msg::ReportReceipt& receipt) { flow_.receive_receipt(from, receipt.sent); }
+  void disconnected(NodeId node);
   // That member misses this node, and gets a report directly and at once.
   void invited(NodeId member, const msg::Invite& invite);
 
@@ -44,6 +47,8 @@ class Reporter {
   void take(const msg::Notice& notice);
   void shun_relay();
   NodeId choose_relay();
+  bool may_be_queuing() const;
+  bool is_congested(NodeId receiver) const;
   void count_usage();
   void note_load(const msg::Report& report);
 
@@ -75,6 +80,7 @@ class Reporter {
   NodeId shunned_ = kNoNode;
   Nanos shunned_until_ = 0;
   std::vector<Nanos> sent_to_;  // by node: when it last got a report
+  ReportFlow flow_;
 
   Branches branches_;
   std::map<NodeId, Child> children_;

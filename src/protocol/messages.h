@@ -292,7 +292,13 @@ struct Reports {
   Tick synced = kMaxTick;       // as far as these nodes are concerned, the saved mark may move up to here
   bool to_relay = false;        // and not to a member
   std::vector<Pair> pairs;      // of further nodes that it relays for
-  MYELIN_FIELDS(reports, synced, to_relay, pairs)
+  bool wants_receipt = false;
+  MYELIN_FIELDS(reports, synced, to_relay, pairs, wants_receipt)
+};
+
+struct ReportReceipt {
+  Nanos sent = 0;  // of the asker's own report
+  MYELIN_FIELDS(sent)
 };
 
 struct Source {
@@ -564,7 +570,7 @@ using Message =
                  msg::Archive, msg::Ping, msg::LinkProbe, msg::HandOver, msg::ParcelRequest, msg::ParcelPiece,
                  msg::KeepSteps, msg::CallOff, msg::Claim, msg::Claimed, msg::NodeRequest, msg::Occupancy,
                  msg::Recruit, msg::Volunteer, msg::Standing, msg::Departure, msg::RosterRequest, msg::Roster,
-                 msg::Restoring>;
+                 msg::Restoring, msg::ReportReceipt>;
 
 struct Envelope {
   RunId run = 0;

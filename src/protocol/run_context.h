@@ -95,6 +95,12 @@ class RunContext {
   // --- Who leads.
   const std::vector<NodeId>& members = state_.members;
   const Nanos& led_since = state_.led_since;  // since when bulletins have come without a long break
+  // The run is later than a burst or a failure makes it. What saves milliseconds at the price of more work
+  // would now only keep it from catching up.
+  bool far_behind() const {
+    constexpr Nanos kLateness = 2 * kSecond;
+    return run->options.paced && running() && progress.lateness_us > kLateness / kMicrosecond;
+  }
   bool led() const { return led_since != kNever; }
   void hear_leader(const std::vector<NodeId>& its_members);
   void lose_leader() { state_.led_since = kNever; }

@@ -15,6 +15,7 @@ namespace {
 constexpr const char* kSilent = "silent";
 constexpr Nanos kMissed = kFailureTimeOut / 2;
 constexpr Nanos kTimeToAppear = kTimeOutWhilePreparing - kFailureTimeOut;
+constexpr Nanos kTimeToHearOfLeader = 4 * kFailureTimeOut;
 constexpr Nanos kSlowTime = 10 * kSecond;
 constexpr Nanos kLongestSlowTime = 600 * kSecond;
 constexpr std::size_t kNodesForEachSlowOne = 20;
@@ -147,6 +148,7 @@ void FailureDetector::watch(NodeId node, const msg::Report& report, Tick due) {
                               .usual_service_ms = usual_service_ms_,
                               .usual_round_trip = usual_round_trip_ / kTickLength,
                               .run_lag = run_lag_,
+                              .run_far_behind = context_.far_behind(),
                               .awaits_another = awaited_.size() > awaited_.count(node),
                               .slowdown = slowdown(node) / usual_slowdown_};
   for (const auto& [own, blocks] : report.copies) {
@@ -273,8 +275,8 @@ void FailureDetector::find_suspects() {
     Entry& entry = nodes_[node];
     // It has had a review's gap to answer in.
     const bool asked = entry.overdue;
-    entry.overdue = due_tick() && entry.trouble.empty() && !context_.progress.is_draining(node) &&
-                    listened_until >= entry.heard + kOverdueTime;
+    entry.overdue = due_tick() && !context_.far_behind() && entry.trouble.empty() &&
+                    !context_.progress.is_draining(node) && listened_until >= entry.heard + kOverdueTime;
     entry.suspected = asked && entry.overdue && listened_until >= entry.heard + kSuspicionTime &&
                       context_.now >= entry.trusted_until;
     if (entry.overdue) overdue.push_back(node);
@@ -320,7 +322,8 @@ void FailureDetector::review_as_noted(const Ledger& ledger) {
 
 void FailureDetector::name_troubles() {
   std::vector<NodeId> missing;
-  for (NodeId node = 0; is_large(*context_.run) && node < nodes_.size(); ++node) {
+  const bool may_be_overloaded = is_large(*context_.run) || context_.far_behind();
+  for (NodeId node = 0; may_be_overloaded && node < nodes_.size(); ++node) {
     if (missed(node) && trouble(node) != kSilent) missing.push_back(node);
   }
   misses_many_ = are_too_many(missing);
@@ -349,6 +352,14 @@ bool FailureDetector::swamped() const {
       troubled.push_back(node);
   }
   return are_too_many(troubled);
+}
+
+bool FailureDetector::awaits_news_of_leader(const Ledger& ledger) const {
+  if (context_.now - kTimeToHearOfLeader >= context_.led_since) return false;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (trouble(node) == msg::kHearsNoLeader && !ledger.standing(node).failed) return true;
+  }
+  return false;
 }
 
 std::vector<NodeHealth> FailureDetector::health() const {

@@ -91,6 +91,9 @@ class FailureDetector {
 
   // Before the first tick, so many nodes have just got into trouble that they are more likely busy than gone.
   bool swamped() const;
+  // There was no leader until lately, and a node that is otherwise sound may only have yet to hear of this
+  // one.
+  bool awaits_news_of_leader(const Ledger& ledger) const;
 
   std::vector<NodeHealth> health() const;
 
@@ -136,7 +139,7 @@ class FailureDetector {
   void name_troubles();
 
   RunContext& context_;
-  bool misses_many_ = false;  // in a large run that is more likely overload, which verdicts would add to
+  bool misses_many_ = false;  // in a large or late run that is likely overload, which verdicts add to
   Nanos reviewed_ = context_.now;
   Nanos patient_until_;          // with nodes that have yet to be heard
   double usual_service_ms_ = 0;  // the median of the nodes that compute

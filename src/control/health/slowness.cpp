@@ -43,6 +43,8 @@ bool Slowness::slower_than_twin(const Copy& copy, const Evidence& evidence) cons
   if (twin.status == nullptr || own.status->computed < 0 ||
       own.lag() <= std::max<Tick>(twin.lag(), 0) + allowed_lag_)
     return false;
+  // Where all machines are short of time, each in turn seems the slowest, and moves only add to their work.
+  if (evidence.run_far_behind) return false;
   if (!is_late(twin, evidence))
     return own.service_ms > kContrast * std::max(twin.service_ms, evidence.usual_service_ms);
   // Copies then wait for threads on sound nodes too, so it must compute slowly. Outside a burst, one that

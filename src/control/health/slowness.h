@@ -30,6 +30,7 @@ class Slowness {
     double usual_service_ms = 0;  // of the median node
     Tick usual_round_trip = 0;    // likewise, to the leader
     Tick run_lag = 0;             // of the latest module's furthest copy
+    bool run_far_behind = false;
     bool awaits_another = false;  // the run stands still for a failure elsewhere
     double slowdown = 1;          // of this node against its twins, over that of the median node
     double planned_load = 0;

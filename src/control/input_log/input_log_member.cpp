@@ -179,7 +179,7 @@ void InputLogMember::archive() {
 void InputLogMember::poll() {
   const Blueprint& run = *context_.run;
   const bool sensing = run.options.paced ? !run.model.sensors.empty() : context_.now < stepping_until_;
-  const bool live = sensing && context_.running();
+  const bool live = sensing && context_.running() && !context_.far_behind();
   backoff_.see(context_.now, log_->leader(), ledger_.progress().saved);
   // Members learn their round trip from many answers, which on very long links no leader would live to see.
   const Nanos trips = 3 * (run.options.link_delay + run.options.link_jitter);

@@ -93,7 +93,7 @@ void SampleSealer::follow_clock() {
   pending_.clear();
   held_values_ = 0;
   overdue_.clear();
-  witnessed_ = {};
+  witnessed_ = passed_ = {};
   hearing_.reset();
   summons_ = {};
 }
@@ -205,6 +205,7 @@ SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, bool
   if (pending.certain && arrived == pending.arrived) witnessed_ = std::min(witnessed_, key);
   if (witnessed) pending.on_time = pending.vouched = true;
   pending.forwarded = false;
+  if (pending.certain && pending.passed_to != passed_to_) passed_ = std::min(passed_, key);
   offered_ = true;
   return pending;
 }
@@ -379,9 +380,11 @@ void SampleSealer::answer_summons() {
 
 // For a client that cannot reach the leader. At its deadline a large offer would not get there in the grace.
 void SampleSealer::pass_on(NodeId leader) {
-  for (auto next = pending_.lower_bound({sealed()});
+  if (std::exchange(passed_to_, leader) != leader) passed_ = {};
+  for (auto next = pending_.lower_bound(std::max(passed_, Key{sealed()}));
        next != pending_.end() && context_.host.backlog(leader, Channel::kBulk) < kMaxWitnessBacklog; ++next) {
     Pending& pending = next->second;
+    passed_ = next->first;
     if (!pending.certain || std::exchange(pending.passed_to, leader) == leader) continue;
     context_.send(
         leader, msg::Offers{.sensor = sensor_, .offers = {pending.offer}, .clock = clock_, .witnessed = true},
@@ -519,6 +522,7 @@ void SampleSealer::poll(bool may_log, std::optional<Tick> sensed) {
   if (paced_now()) {
     if (std::exchange(unjudged_, false)) {
       for (auto& [key, pending] : pending_) judge(pending);
+      passed_ = {};
       changed = true;
     }
     watch_deadlines();

@@ -130,6 +130,8 @@ class SampleSealer {
   Tick watched_ = -1;         // the last of those ticks
   Key witnessed_;             // what came on time before it has gone to `witnessed_to_`
   NodeId witnessed_to_ = kNoNode;
+  Key passed_;  // likewise for pass_on()
+  NodeId passed_to_ = kNoNode;
   // Somebody was heard after the deadlines of the ticks before these: as of the last tick but one, and the
   // last.
   Tick heard_past_ = 0;

@@ -140,8 +140,11 @@ class PlacementRepair {
   }
 
   bool ready(const Holder& next, std::size_t slot) const {
+    // An overloaded run has no time to spare for a third copy, which would never draw level.
+    const bool cannot_draw_level = context_.far_behind() && computes(1);
     return complete(next, context_.progress.over() ? 0 : kCloseEnough) &&
-           (!next.computes || must_go(slot) || keeps_up(detector_, module_, next.node, nodes_[slot]));
+           (!next.computes || must_go(slot) || cannot_draw_level ||
+            keeps_up(detector_, module_, next.node, nodes_[slot]));
   }
   // A home that has come back as the standby cannot return by way of a third holder.
   bool standby_should_compute() {
