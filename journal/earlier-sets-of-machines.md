@@ -59,3 +59,8 @@ Each figure is one run of 3,000 to 30,000 ticks.
 | the same on 200 machines of 4 cores | 1.09, 1.11; with `--even` 1.10, 1.12 | 170; 225 | the network. Even idle, a tenth of its pings take over 10 ms at one moment in each second, and under load p99 is 16 ms. Most ticks are late, inside those moments and outside. The busiest node has twice the messages and 2.3 to 2.9 times the memory of one brain's on 20 |
 | `lab --plastic` | 1.57 | 257 | computing: a module that learns takes 4 to 6 ms of its machine's threads for a tick |
 | the same with `--neurons 100000`; 80,000 and a frozen machine | 1.03; 1.08 | 109; 98 | the fullest machines. Both equalled their replays. With `--even`, 80,000 keeps pace, with 24% late |
+
+## Many modules
+
+These are single runs of a late build of 0.1.0. `lab --brains 10 --neurons 20000` has 400 modules. On 35 such machines, 2.4% of its ticks were late, by at most 10 ms.
+On 200 machines of 4 cores it took 1.1 s a second, on a network whose pings took 16 ms at p99. The busiest node had twice the messages and 2.3 to 2.9 times the memory of one brain's on 20.

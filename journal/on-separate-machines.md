@@ -240,3 +240,79 @@ I meant to let the planner spare more bad machines on a set like the first. By i
 The hosts' logs of the fourth set show machines that were bad for 20 to 60 s, while good ones stood idle. A distant node is replaced only after 8 s without any change of placement, which a late run seldom has.
 Does a quicker rule, or less traffic without reserves, keep the uneven brains on time? What does `lab` do over 5 minutes, with the reader away from the rover, and beside the first working commit?
 And do two copies, or fewer machines, make the multi-area model faster? All of these turn on the stalls of real machines.
+
+## The fifth set: 53c7fe85
+
+Zen 5, with 39 nodes, for an hour. `first` is 50d8c52, the [first working commit](baseline.md). `lab` had 10,000 ticks, or 4,000 with `first`; `lab far` had 300,000, with its reader on an idle node.
+The anatomies had 30,000, `areas` 1,200, and 3,000 with its loss. The other losses came at tick 4,000 of 8,000 or 12,000.
+`quick` is main with four changes in `Rebalancer`: a window of 2 s for 8, which a change of placement does not empty; a round trip of 1.5 times the usual one for 2; and a first rest of 10 s for 60.
+
+Main's `lab far` and `areas lost` equalled their readers' records and their replays', and 0.2.0's `lab far` its reader's. The first four runs that follow `areas` equalled their replays', and the last five of `areas` each other. The rest without a note were not replayed.
+
+| Run | Build | Time | Late, % | Worst, ms | Refused | Readable, ms | Cores | Messages | Once | Start, s | Nodes | Ping, ms | Stolen, % | Notes |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| lab | main | 1.01 | 14.55 | 53 | 30 | 167 | 96 | 264 | 0.03 | 2.6 | 26 | 3.1; 7.7 | 6; 26 | replay equal, in 0.82 |
+| lab | 0.2.0 | 1.00 | 0.00 | -1 | 1 | 112 | 86 | 166 | 0.00 | 4.8 | 22 | 2.1; 4.4 | 2; 16 | replay equal, in 0.73 |
+| lab | first | 1.43 | 100.00 | 1722 | 263 | 2640 | 151 | 402 | 0.00 | 0.7 | 38 | 2.1; 4.7 | 3; 44 | replay equal, in 1.76 |
+| areas pace off copies 1 | main | 9.45 | 0.00 | 0 | 0 | 199 | 363 | 804 | 1.00 | 6.7 | 32 | 2.0; 4.5 | 1; 28 |  |
+| areas pace off copies 2 | main | 5.76 | 0.00 | 0 | 0 | 2780 | 624 | 1846 | 0.00 | 3.4 | 38 | 2.8; 7.8 | 2; 58 |  |
+| areas pace off copies 1 compute nodes 16 | main | 5.98 | 0.00 | 0 | 0 | 114 | 276 | 436 | 1.00 | 3.3 | 16 | 2.2; 4.6 | 1; 20 |  |
+| cerebellar noreader | main | 1.07 | 95.74 | 2178 | 2 | 1389 | 96 | 195 | 0.06 | 3.2 | 20 | 2.2; 5.6 | 3; 14 |  |
+| cerebellar noreader | quick | 1.06 | 87.11 | 1850 | 1650 | 1704 | 98 | 190 | 0.03 | 3.2 | 24 | 2.4; 6.1 | 3; 17 |  |
+| cerebellar noreader no reserves | main | 1.09 | 97.46 | 2697 | 138 | 2290 | 95 | 236 | 0.02 | 2.4 | 22 | 2.4; 5.5 | 4; 17 |  |
+| mammal noreader | main | 1.07 | 98.45 | 2174 | 96 | 290 | 103 | 275 | 0.02 | 4.1 | 23 | 2.3; 5.7 | 3; 21 |  |
+| mammal noreader | quick | 1.07 | 79.02 | 2133 | 1716 | 182 | 109 | 236 | 0.01 | 4.2 | 28 | 2.4; 5.9 | 5; 16 |  |
+| mammal noreader no reserves | main | 1.12 | 90.32 | 3565 | 130 | 1142 | 102 | 206 | 0.02 | 2.9 | 22 | 2.1; 4.9 | 3; 13 |  |
+| cerebellar noreader | main | 1.07 | 95.57 | 2211 | 144 | 2683 | 94 | 191 | 0.03 | 2.0 | 18 | 2.2; 5.5 | 4; 14 |  |
+| cerebellar noreader | quick | 1.10 | 95.72 | 2887 | 238 | 1393 | 101 | 218 | 0.03 | 2.1 | 22 | 2.7; 7.3 | 4; 32 |  |
+| cerebellar noreader no reserves | main | 1.02 | 81.04 | 1072 | 184 | 1296 | 98 | 171 | 0.02 | 2.4 | 26 | 2.3; 5.4 | 4; 32 |  |
+| mammal noreader | main | 1.11 | 98.52 | 3382 | 147 | 255 | 105 | 220 | 0.02 | 2.7 | 22 | 2.3; 5.5 | 4; 13 |  |
+| mammal noreader | quick | 1.14 | 98.90 | 4161 | 1296 | 285 | 109 | 237 | 0.02 | 2.6 | 28 | 2.4; 6.0 | 4; 22 |  |
+| mammal noreader no reserves | main | 1.02 | 83.75 | 767 | 424 | 278 | 102 | 216 | 0.03 | 3.1 | 23 | 2.4; 5.5 | 4; 17 |  |
+| cerebellar noreader | main | 1.04 | 53.97 | 1214 | 79 | 309 | 92 | 179 | 0.02 | 2.7 | 19 | 2.3; 5.9 | 4; 27 |  |
+| cerebellar noreader | quick | 1.03 | 43.90 | 991 | 51 | 130 | 99 | 185 | 0.00 | 2.3 | 24 | 2.3; 5.0 | 4; 25 |  |
+| cerebellar noreader no reserves | main | 1.08 | 94.18 | 2534 | 100 | 1848 | 93 | 185 | 0.04 | 2.7 | 19 | 2.3; 4.9 | 3; 12 |  |
+| mammal noreader | main | 1.14 | 99.93 | 4277 | 229 | 243 | 110 | 294 | 0.01 | 3.1 | 24 | 2.5; 5.7 | 4; 18 |  |
+| mammal noreader | quick | 1.09 | 95.86 | 2578 | 2379 | 694 | 119 | 256 | 0.03 | 2.9 | 28 | 2.5; 6.4 | 4; 25 |  |
+| mammal noreader no reserves | main | 1.10 | 91.30 | 2948 | 193 | 170 | 103 | 210 | 0.01 | 3.5 | 22 | 2.1; 4.3 | 3; 16 |  |
+| areas lost pace off copies 1 compute nodes 16 | main | 10.39 | 0.00 | 0 | 0 | 86 | 332 | 461 | 1.00 | 4.0 | 16 | 2.3; 5.1 | 3; 18 |  |
+| lab far | main | 1.00 | 3.39 | 77 | 2374 | 505 | 97 | 264 | 0.01 | 2.8 | 26 | 2.2; 5.8 | 4; 14 |  |
+| lab far | 0.2.0 | 1.00 | 2.90 | 82 | 1262 | 304 | 89 | 170 | 0.01 | 2.6 | 22 | 2.2; 5.6 | 4; 18 |  |
+| lab | first | 1.56 | 99.83 | 2222 | 1185 | 2644 | 161 | 411 | 0.00 | 0.9 | 36 | 3.0; 6.7 | 8; 46 | replay equal, in 2.54 |
+| lab | 0.2.0 | 1.00 | 0.00 | -4 | 137 | 104 | 87 | 169 | 0.00 | 2.5 | 22 | 2.5; 6.5 | 3; 28 | replay equal, in 0.78 |
+| lab | main | 1.00 | 0.00 | -0 | 61 | 83 | 90 | 222 | 0.00 | 2.4 | 24 | 2.1; 4.5 | 3; 15 | replay equal, in 0.70 |
+| lab | first | 1.78 | 99.50 | 3117 | 227 | 1407 | 164 | 420 | 0.00 | 0.9 | 37 | 2.8; 6.0 | 9; 34 | replay equal, in 1.73 |
+| lab | 0.2.0 | 1.00 | 0.00 | -0 | 493 | 127 | 91 | 187 | 0.00 | 2.4 | 24 | 2.5; 6.0 | 4; 20 | replay equal, in 0.75 |
+| lab | main | 1.00 | 0.00 | -3 | 126 | 87 | 91 | 222 | 0.00 | 2.3 | 24 | 2.1; 4.8 | 4; 17 | replay equal, in 0.70 |
+| areas pace off copies 1 compute nodes 12 | main | 5.55 | 0.00 | 0 | 0 | 128 | 257 | 344 | 1.00 | 3.9 | 12 | 2.0; 4.0 | 1; 9 |  |
+| areas pace off copies 1 compute nodes 22 | main | 6.29 | 0.00 | 0 | 0 | 136 | 292 | 574 | 1.00 | 3.5 | 22 | 2.0; 4.0 | 1; 11 |  |
+| areas pace off copies 1 | main | 6.81 | 0.00 | 0 | 0 | 136 | 352 | 767 | 1.00 | 3.5 | 32 | 2.2; 4.3 | 2; 17 |  |
+| areas pace off copies 1 compute nodes 16 | main | 5.11 | 0.00 | 0 | 0 | 124 | 264 | 444 | 1.00 | 3.9 | 16 | 2.0; 3.7 | 0; 11 |  |
+| areas pace off copies 2 | main | 5.50 | 0.00 | 0 | 0 | 150 | 619 | 1801 | 0.00 | 3.7 | 38 | 3.3; 7.4 | 3; 41 |  |
+| lab lost noreader | main | 1.00 | 0.01 | 0 | 69 | 167 | 91 | 230 | 0.01 | 2.7 | 24 | 2.1; 4.7 | 4; 21 |  |
+| plastic60 lost noreader | main | 1.00 | 0.00 | -1 | 48 | 194 | 47 | 110 | 0.02 | 4.8 | 13 | 1.8; 3.8 | 2; 14 |  |
+| lab lost noreader no reserves | main | 1.00 | 0.49 | 11 | 10 | 515 | 87 | 216 | 0.01 | 2.5 | 24 | 1.9; 3.8 | 2; 20 |  |
+| plastic60 lost noreader no reserves | main | 1.00 | 0.05 | 1 | 19 | 447 | 49 | 109 | 0.02 | 3.0 | 13 | 2.0; 4.1 | 2; 14 |  |
+| lab lost noreader | main | 1.00 | 0.65 | 4 | 36 | 249 | 91 | 232 | 0.01 | 2.4 | 24 | 2.3; 5.4 | 5; 32 |  |
+| plastic60 lost noreader | main | 1.00 | 0.37 | 7 | 7 | 184 | 51 | 104 | 0.03 | 3.0 | 13 | 1.8; 3.8 | 2; 21 |  |
+| lab lost noreader no reserves | main | 1.00 | 0.86 | 15 | 7 | 608 | 86 | 206 | 0.01 | 2.4 | 22 | 1.9; 4.6 | 2; 21 |  |
+| plastic60 lost noreader no reserves | main | 1.00 | 0.12 | 3 | 25 | 366 | 48 | 116 | 0.02 | 3.1 | 13 | 2.0; 4.7 | 2; 28 |  |
+| lab lost noreader | main | 1.00 | 0.50 | 5 | 3 | 234 | 92 | 226 | 0.02 | 2.4 | 24 | 2.1; 4.9 | 3; 23 |  |
+| plastic60 lost noreader | main | 1.00 | 1.77 | 36 | 67 | 186 | 52 | 95 | 0.03 | 2.7 | 15 | 1.9; 4.1 | 2; 15 |  |
+| lab lost noreader no reserves | main | 1.00 | 1.43 | 8 | 19 | 710 | 91 | 226 | 0.02 | 2.4 | 24 | 2.1; 4.7 | 4; 23 |  |
+| plastic60 lost noreader no reserves | main | 1.00 | 0.11 | 35 | 65 | 400 | 51 | 99 | 0.02 | 2.9 | 13 | 2.0; 4.0 | 2; 13 |  |
+| plastic lost noreader | main | 1.15 | 99.97 | 1823 | 111 | 210 | 182 | 308 | 0.15 | 4.9 | 38 | 2.9; 7.3 | 5; 28 |  |
+| plastic lost noreader no reserves | main | 1.33 | 99.89 | 3941 | 11 | 136 | 179 | 317 | 0.10 | 3.3 | 38 | 2.0; 5.5 | 2; 21 |  |
+| plastic lost noreader | main | 1.00 | 57.58 | 126 | 15 | 165 | 168 | 292 | 0.12 | 3.0 | 38 | 2.3; 6.2 | 2; 33 |  |
+| plastic lost noreader no reserves | main | 1.18 | 99.88 | 2161 | 25 | 444 | 176 | 299 | 0.14 | 3.2 | 37 | 2.6; 7.0 | 5; 33 |  |
+
+- **Against the first working commit,** `lab` went from 1.56 s a second and 161 cores to real time on 91, and its replay from 1.76 to 0.70. Against 0.2.0 it is level, and sends a third more messages.
+- **Over 5 minutes** `lab` had 3.4% of its ticks late and 0.8% of its samples refused, against 2.9% and 0.4%. The rover's machine had 12% and 7% stolen. Neither build was ever over 82 ms late. That is one run each.
+- **Replacing distant nodes sooner gains nothing.** `cerebellar` took 1.07, 1.07, 1.04 as it is, and 1.06, 1.10, 1.03 with `quick`. `mammal` took 1.07, 1.11, 1.14, and 1.07, 1.14, 1.09. `quick` moved about five times as many copies,
+  and had far more samples refused, so it was not kept. My guess was wrong: in the fourth set's logs a spare's stolen time rose from 5% to 24% once it had the work, so the badness partly moves with the traffic.
+- **Nor does less traffic.** Without reserves they took 1.09, 1.02, 1.08 and 1.12, 1.02, 1.10.
+- **The multi-area model is bound by its slowest message in each tick.** On the planner's 32 machines it took 9.45 and 6.81, on 22 it took 6.29, on 16 5.98 and 5.11, and on 12 5.55. With a second sender it took 5.76 and 5.50.
+  The planner keeps all machines when the work cannot fit real time, which is wrong here. Through the loss of one of 16 machines, 3 s took 10.39 s a second.
+- **A loss outside a burst** left no tick of `lab` over 5 ms late in three runs with reserves. Without them the worst ticks were 8 to 15 ms late, but came before the loss, and readers waited three times as long.
+- **A learning module's machine lost.** With 60,000 neurons a module, the run was on time again within a second, with and without reserves, and readers waited under 0.5 s. At full size it was late before the loss in all four runs.
+  One with reserves was on time 3 s after it, and the other three never.
