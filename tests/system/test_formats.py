@@ -9,8 +9,9 @@ from harness import REPOSITORY
 from make_stored_run import SNAPSHOT, TICKS, reading
 
 FIXTURES = REPOSITORY / "tests" / "fixtures"
-# The second has a module in parts. The last two have pages, packed samples, interventions and a snapshot.
-EVERY_FORMAT = ["format-1", "format-2", "format-2-learning", "format-3"]
+# The second has a module in parts. The later ones have pages, packed samples, interventions and a snapshot,
+# and the last also fine steps and an own cell.
+EVERY_FORMAT = ["format-1", "format-2", "format-2-learning", "format-3", "format-4"]
 
 
 def unpack(name, folder):
