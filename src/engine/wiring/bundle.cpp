@@ -113,12 +113,12 @@ std::vector<Subset> subsets_of_list(const Projection& projection, const SynapseL
 // Whether sums for all delays fit the cache, and cost less to move on than a visit for each delay would.
 bool converges(const Projection& projection, const Bundle& bundle) {
   constexpr double kLeastInputsByDelay = 64;  // of a target
-  constexpr double kLeastSynapses = 65'536;
+  constexpr double kLeastToSumAhead = 65'536;
   constexpr double kLongestRow = 128;
   const double sums = 1.0 * bundle.targets.size() * bundle.delays();
   return projection.rule != Rule::kList && !projection.normal_delay && bundle.delays() > 1 &&
          sums <= kWidestStrip && has_few_targets(bundle) &&
-         projection.synapses() >= std::max(kLeastInputsByDelay * sums, kLeastSynapses) &&
+         projection.synapses() >= std::max(kLeastInputsByDelay * sums, kLeastToSumAhead) &&
          bundle.degree <= kLongestRow * bundle.delays();
 }
 
