@@ -267,17 +267,7 @@ def build_the_manuals_robot():
     libraries = [f"-Wl,--wrap={wait},-u,__wrap_{wait},--start-group", *BUILD.glob("*.a"), "-Wl,--end-group"]
     libraries += ["-l:libssl.a", "-l:libcrypto.a", "-l:libcsv.a"]
     subprocess.run(
-        [
-            "g++",
-            "-std=c++20",
-            f"-I{source}/include",
-            f"-I{source}/src",
-            "robot.cpp",
-            "-o",
-            "robot",
-            *libraries,
-        ],
-        check=True,
+        ["g++", "-std=c++20", f"-I{source}/src", "robot.cpp", "-o", "robot", *libraries], check=True
     )
 
 

@@ -1,0 +1,4 @@
+// For programs that have only src/ on their include path.
+#pragma once
+
+#include "../../include/client/spike_reader.h"
