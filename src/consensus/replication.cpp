@@ -14,6 +14,8 @@ constexpr Nanos kCatchUpWait = 250 * kMillisecond;
 constexpr Nanos kBacklogWait = kMillisecond;
 // If every member is slow, handing over does not help.
 constexpr Nanos kHandOverGap = 5 * kSecond;
+// With so much, no live sensor is waiting for the commits.
+constexpr Nanos kUnhurriedPatience = 100 * kMillisecond;
 // Nothing is kept or held back for a follower that has been silent for longer.
 constexpr Nanos kAnswerTime = kSecond;
 constexpr Nanos kLongestBreak = 10 * kSecond;  // in place of that, for keeping what its catch-up needs
@@ -191,6 +193,11 @@ bool Member::should_hand_over() {
   const Nanos most_lag = std::max(patience_ / 10, kTickLength);
   reign_->lag += (std::min(now_ - std::min(now_, reign_->poll_at), 3 * most_lag) - reign_->lag) / 16;
   if (reign_->lag < most_lag || now_ < may_hand_over_at_) return false;
+  // A catch-up begins again under each leader, and where all are slow it would never end.
+  const auto catches_up = [&](const Follower& follower) {
+    return follower.catching_up_until && answers(follower);
+  };
+  if (patience_ >= kUnhurriedPatience && std::ranges::any_of(reign_->followers, catches_up)) return false;
   may_hand_over_at_ = now_ + kHandOverGap;
   return true;
 }

@@ -119,6 +119,20 @@ TEST(TakeOver, IsOfferedByALeaderThatIsSlowButNeverSilent) {
   EXPECT_TRUE(cluster.healthy());
 }
 
+TEST(TakeOver, DoesNotKeepAMemberFromCatchingUpWhereAllAreSlow) {
+  Cluster cluster(1, 3);
+  cluster.workload = {.patience = 120 * kMillisecond, .snapshot_bytes = 48 << 20, .compact_every = 256};
+  cluster.found();
+  ASSERT_TRUE(cluster.commits(300));
+  cluster.workload.entry_every = kNever;
+  const NodeId wiped = (cluster.leader() + 1) % 3;
+  cluster[wiped].kill();
+  cluster.wipe(wiped);
+  for (NodeId node = 0; node < 3; ++node) cluster[node].speed.turn = 40 * kMillisecond;
+  cluster.start(wiped);
+  EXPECT_TRUE(cluster.becomes_healthy(30 * kSecond));
+}
+
 TEST(TakeOver, IsNotStartedByAChangeOfPatience) {
   Cluster cluster(1, 3);
   cluster.workload = {.patience = 200 * kMillisecond, .entry_every = kNever};
