@@ -10,6 +10,7 @@
 #include "base/members.h"
 #include "client/repair/inspection_wait.h"
 #include "client/repair/snapshot_check.h"
+#include "control/founding/lone_seed.h"
 #include "store/layout.h"
 #include "store/snapshots.h"
 
@@ -38,6 +39,7 @@ class Checker {
   Shortage judge_item(StreamId stream, std::int64_t position, std::vector<NodeId> have);
   void judge_state(ModuleId module);
   std::string exposure() const;
+  std::string exposure_of_a_founding() const;
   void judge_zones();
   int machines(const std::vector<NodeId>& nodes) const;
   std::vector<NodeId> lacking(StreamId stream, const std::vector<NodeId>& have) const;
@@ -231,6 +233,19 @@ void Checker::judge_state(ModuleId module) {
                                          result_.progress.saved, reason, advice));
 }
 
+std::string Checker::exposure_of_a_founding() const {
+  std::vector<Replica> replicas;
+  replicas.reserve(inventories_.size());
+  for (const auto& [node, inventory] : inventories_)
+    replicas.push_back({setup_.nodes[node].name, &inventory.replica});
+  const std::string_view node = indispensable_seed(std::move(replicas));
+  if (node.empty()) return {};
+  return fmt::format(
+      "the run is not over, and could not go on after the loss of {}: a `resume` or `stop` was cut short "
+      "while it moved the input log",
+      node);
+}
+
 std::string Checker::exposure() const {
   if (!result_.progress.over()) {
     std::vector<NodeId> sound;
@@ -239,7 +254,7 @@ std::string Checker::exposure() const {
           !inventory.replica.lost_log())
         sound.push_back(node);
     }
-    if (std::cmp_greater_equal(machines(sound), kMembers)) return {};
+    if (std::cmp_greater_equal(machines(sound), kMembers)) return exposure_of_a_founding();
     const std::vector<NodeId> lack = lacking(kLogStream, sound);
     return "the run is not over, and could not go on after another loss: " +
            (lack.empty() ? "two members of its input log are on one machine"
