@@ -19,3 +19,6 @@ The refusal at the end is right, since two members have lost their logs. In the 
 | Let the repair complete the founding | Spin [has found losses](../simulating-commands.md#what-spin-found) in copies of a lone seed |
 
 `tests/sim/life_cycle/lone_seed_test.cpp` writes the first seed itself, so it does not depend on when a command is killed.
+
+**Open.** The test's first draft cut the power under a live run, and then wrote the seed. `verify` then counted a last entry that only the seed's disk had, and failed for it.
+So readers probably get that entry too, and would lack it after that disk's loss. Readers wait for such entries to be copied only in a generation that has had a leader. No sweep has shown this.
