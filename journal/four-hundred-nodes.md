@@ -34,7 +34,7 @@ The leader still changed twice in that run, and never in the paced one.
 
 ## Against the targets
 
-[The figures](../docs/operations/performance.md#400-nodes) are within twice those of 40 nodes, and the commands under 3 s, but for one.
+[The figures](figures-of-earlier-versions.md#400-nodes) are within twice those of 40 nodes, and the commands under 3 s, but for one.
 
 | missed | figure | designs |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Every run on one idle machine
 
-These are the runs behind [the manual's medians](../docs/operations/performance.md#real-time-on-one-machine), which also gives their options. Each of three sets had a fresh virtual machine with 32 cores of an AMD EPYC (Zen 3),
+These are the runs behind [the manual's earlier medians](figures-of-earlier-versions.md#real-time-on-one-machine), which also gives their options. Each of three sets had a fresh virtual machine with 32 cores of an AMD EPYC (Zen 3),
 and the two commits took turns. Times are seconds for a simulated second, in the order of the runs. 0.1.0 is 01a7080. Every digest in sets 1 and 3 was the same for all commits.
 
 ## Set 1: 0.1.0 and ddb8451

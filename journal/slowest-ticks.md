@@ -165,7 +165,7 @@ and the slow member.
 |---|---|---|
 | 400 modules on 200 machines: at most 1% late | 3.7%, and too many samples refused. With that many machines the tunnel stalls for 7 to 15 ms every 2 s, also for a bare ping, and the late ticks have that period. One brain on 20 of the same machines had 1.9% | **missed** |
 | no node's messages or memory over twice those of one brain | 12.0 against 9.5 messages a tick, and 62 against 39 MB | met |
-| a day: constant memory, and 2 bytes a spike | see [long runs](../docs/operations/performance.md#long-runs) | met for 3.6 million ticks |
+| a day: constant memory, and 2 bytes a spike | see [long runs](figures-of-earlier-versions.md#long-runs) | met for 3.6 million ticks |
 
 ## Margins
 

@@ -61,3 +61,44 @@ only for the release: 4.9 and 5.6 cores for `fixed`, and a time of 1.34 for `reg
 
 To see whether `region` had really slowed, 7f0c310 and 99d66346 ran 800 ticks at once on one shared core of a busy Zen 5, with `MYELIN_ISA=avx2-vaes`. Their `cpu_s` were 2.00, 2.35, 2.08 and 1.91, 2.21, 1.88.
 That points at the host, but does not rule out a loss on Zen 3 alone.
+
+## The last series: 891e1d0e
+
+Three rounds in turn on a fresh Zen 3 of 32 cores, the release first, through `timed_run` and the models of `benchmarks/one_machine.py`. `region` and `lab` had seed 97.
+[The manual](../docs/operations/performance.md#one-machine) has the ticks and threads. A round began no model after 64 s, so some have only the later rounds.
+Digests were equal in all rounds and between the commits, except that `probability` and lognormal weights differed between the commits, as their numerics do.
+
+| | 7f0c310 | 891e1d0e | Ratio |
+|---|---|---|---|
+| the cores waited for the host in the round, s | 2, 11, 8 | 121, 87, 44 | |
+| `region`, 1 thread | 1.14, 1.11, 1.17 | 1.25, 1.63, 1.60 | 1.41 |
+| `region`, 4 threads | 0.30, 0.34, 0.34 | 0.41, 0.44, 0.41 | 1.23 |
+| `lab` | 2.47, 2.68, 2.66 | 3.69, 3.05, 2.76 | 1.15 |
+| `lab` of 20,000 | 0.32, 0.37, 0.35 | 0.72, 0.52, 0.50 | 1.48 |
+| `region --plastic` | 3.87, 4.27, 3.96 | 3.86, 4.39, 3.77 | 0.98 |
+| a silent `region` | 0.17, 0.14, 0.11 | 0.10, 0.14, 0.14 | 1.05 |
+| `IF_curr_exp` | 1.13, 1.05, 1.07 | 1.03, 1.39, 1.62 | 1.30 |
+| `IF_cond_exp` | 1.27, 1.25, 1.54 | 1.42, 1.58, 1.71 | 1.24 |
+| `EIF_cond_exp_isfa_ista` | 2.64, 2.69, 2.30 | 1.86, 1.75, 1.61 | 0.66 |
+| `Izhikevich` | 1.19, 1.12 | 1.16, 1.07 | 0.96 |
+| lognormal weights | 1.39, 1.28 | 1.29, 1.16 | 0.92 |
+| delays of 1 to 20 ms | 1.41, 1.67, 1.75 | 1.48, 1.59, 1.33 | 0.89 |
+| delays of 1 to 255 ms | 3.91, 4.00, 3.10 | 2.52, 2.50 | 0.64 |
+| 100 targets a source, so a tenth of the events | 0.44, 0.59, 0.63 | 0.46, 0.43, 0.38 | 0.73 |
+| 500 small projections | 1.74, 1.13 | 1.22, 1.15 | 0.83 |
+| `probability` | 2.42, 2.82, 2.79 | 1.66, 1.54, 1.52 | 0.55 |
+| `fixed_indegree` | 2.20, 2.45, 2.52 | 1.97, 1.79, 1.76 | 0.73 |
+| `fixed_total` | 1.68 | 1.07 | 0.64 |
+| `all_to_all` | 1.52 | 1.14 | 0.75 |
+| `check`, s | 0.58, 0.70, 0.61 | 0.53, 0.37, 0.37 | 0.61 |
+| `digest`, s | 0.26, 0.40, 0.33 | 1.19, 0.74, 0.69 | 2.24 |
+| `verify`, s | 0.30, 0.41, 0.42 | 1.32, 0.92, 0.91 | 2.24 |
+| `export spikes`, s | 0.27, 0.51, 0.45 | 1.17, 0.93, 1.01 | 2.24 |
+| `replay`, s | 2.60, 3.01, 2.97 | 3.62, 4.97, 3.76 | 1.27 |
+| `resume` for one tick, s | 1.06, 0.90, 0.94 | 1.46, 1.57, 1.48 | 1.57 |
+
+**`region`, `lab` and the commands that read were slower in every round, and the cause is not known.** Again the host withheld far more from the newer commit's rounds.
+That has now happened in all six rounds of two unpaced series, so it may not be chance. The newer commit ran second in this one.
+
+On a busy Zen 5, 7f0c310 and 53c7fe85 ran 1,000 ticks of `region` at once on one core, with AVX2. Their `cpu_s` were 1.33, 1.24, 1.36 and 1.26, 1.23, 1.34.
+There, `digest` of that `lab` took 0.33, 0.30, 0.36 s and 0.49, 0.49, 0.34, with about equal processor time. So the newer commit does no more work on that machine, but may wait more.
