@@ -195,6 +195,7 @@ The tests in `test_idle_holders` need a live `resume`, so they cannot pause it. 
 | `test_every_machine_crashes_and_the_leader_returns_with_a_bad_disk[old]` | A reader made the data folder again between its removal and the old one's return, so the test's own `rename` failed | The folder is removed again until the old one is in place |
 | `test_one_disk_fills_up` | Its victim had lost its modules for being slow, so it had no record to keep | The victim is chosen once the run is whole, and must have a chunk. The fault and the checks are the same |
 | `test_a_run_goes_on_after_one_loss_beside_a_node_that_was_down_for_its_resume` | When `verify` took 3 s, the fourth node became a member, and `resume` was rightly refused without it | The run does not know that node, so it stays an outsider, as the test means it to |
+| `test_everything_crashes_and_each_holder_has_other_pages_damaged`, and its neighbours | A slow node had got a substitute, which had no pages to damage | They wait until the run is whole, with two holders |
 | `check_samples_are_answered` | A sender that was seconds behind sent old samples just as the run stopped. It told the run's tick only if it had fallen behind within one turn of its loop | It tells whenever a sample leaves over 300 ticks after its time. The checker is unchanged |
 
 ## Plainer messages

@@ -12,6 +12,17 @@ from rig import flip_a_bit
 PAGED = 2 * 4096
 
 
+def two_holders(rig):
+    """A stand-in or a substitute for a slow node has no pages yet."""
+
+    def if_two():
+        rig.until_whole()
+        holders = rig.holders("pupil")
+        return len(holders) == 2 and holders
+
+    return wait_until(if_two, "the module has just two holders")
+
+
 def pages(rig, index):
     return sorted(rig.data(index).glob("*/pages/*/0*"))
 
@@ -47,7 +58,7 @@ def test_both_first_holders_are_lost_one_after_the_other(launch, copies):
 
 def test_a_holder_returns_with_an_empty_disk_and_is_then_relied_on(launch):
     rig = start(launch, "cluster", 3, 2)
-    victim, twin = rig.holders("pupil")
+    victim, twin = two_holders(rig)
     rig.cluster.kill(victim)
     shutil.rmtree(rig.data(victim))
     rig.cluster.start(victim)
@@ -59,7 +70,7 @@ def test_a_holder_returns_with_an_empty_disk_and_is_then_relied_on(launch):
 
 def test_everything_crashes_and_each_holder_has_other_pages_damaged(launch):
     rig = start(launch, "local", 3, 2)
-    holders = rig.holders("pupil")
+    holders = two_holders(rig)
     rig.crash_everything()
     for parity, holder in enumerate(holders):
         damaged = [path for path in pages(rig, holder) if int(path.name) // 32 % 2 == parity]
@@ -72,7 +83,7 @@ def test_everything_crashes_and_each_holder_has_other_pages_damaged(launch):
 
 def test_a_page_that_decays_under_a_running_node_is_fetched_again(launch):
     rig = start(launch, "cluster", 3, 2)
-    victim, twin = rig.holders("pupil")
+    victim, twin = two_holders(rig)
 
     def mended_in_place():
         """Pages are soon replaced by newer ones anyway, which would prove nothing."""
