@@ -30,8 +30,8 @@ Each recorded run was stopped, resumed, verified, replayed, gathered, and forked
 | One of three zones may be lost | two wiped, and one cut off | held |
 | A module that loses both holders is recomputed | twice | held |
 | Runs that share a cluster have their own nodes, and a third waits | three runs | held |
-| A drained node holds nothing that a run needs | | not reached |
-| Runs of 0.2.0 read, verify, resume, fork and replay to their bits | a local run and a cluster's, with learning, a lost holder and a crash | held for spikes, probes, actuators and weights; see below |
+| A drained node holds nothing that a run needs | a machine added, and three nodes drained and then wiped | held |
+| Runs of 0.2.0 read, verify, resume, fork and replay to their bits | a local run and a cluster's, with learning, a lost holder and a crash | held |
 | Programs from the manual of 0.2.0 work | that release's 8 tests of its Python pages and tutorial | held |
 
 Not tried: separate machines, full sizes, full or damaged disks, ROS, the C++ examples of 0.2.0, and the 200 ms in which a tick is to be readable.
@@ -42,4 +42,4 @@ Not tried: separate machines, full sizes, full or damaged disks, ROS, the C++ ex
   That is as documented, and the check was wrong to count them. It now judges only samples that were answered under the clock under which they were sent. No run without a power cut accepted one that was over 2 ms late.
 - **After a resume, `now` gave a tick that `time_until` put up to 81 ms ahead.** `tick` had already passed it, as if the new clock stood at its first tick until it began. The check now goes by both.
 - **Once, in a trial run, the log had a connection's first offer and not its second of the same tick.** The client's estimate of the clock moved by 1 ms about then. That is not traced.
-- **The replay of a crashed local run of 0.2.0 had other rows in `export inputs` than that run.** Its spikes and weights were the same. That is not traced.
+- **The replay of a crashed local run of 0.2.0 had other rows in `export inputs` than that run.** They are samples sealed past the saved mark, which 0.2.0's own replay leaves out too. The check was wrong, and now compares the saved ticks.
