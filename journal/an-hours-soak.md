@@ -47,6 +47,8 @@ So memory is **not flat**. The first guess was the copy of the model for each ad
 - A command that waits knows only the nodes of its start. A drain took the last free node of a zone, and both unpaced series stood still until their limit of 300 s, though another was added after 30 s.
   By itself: with three nodes taken and nine added, a waiting command went on waiting while a later one ran.
 - Beside a live run, a repair's first file came 36 s after `verify`. The guess is that the rest which a node takes after reading is to blame.
+- `report` took 27 s whatever the load, and also without the links' limit. The input log is 640 MB, which takes 26 s at the [25 MB/s](../docs/internals/transport.md) to which a node limits itself except on loopback.
+  The earlier 2 s were measured on loopback. Forks probably meet the same limit. Lifting it on a node without a live run is the first thing to try.
 - Three of 21 `cluster up` took 10 s, and the others under 1 s. Drains took 1.1 to 22 s.
 - One `delete` of 1,374 called a finished run in progress, at about the time when a node came back from a cut.
 - Resuming the replay at tick 3.17 million stood still for about 40 s.
