@@ -15,6 +15,7 @@ One run saved 1,120 ticks in 261 s. [A late run's measures](late-runs.md) had be
 The following came from reading the code. They apply once the last saved tick was over 2 s late (`RunContext::far_behind`), about twice the worst of the simulated bursts.
 
 - The members have the patience of a run without sensors, and no seat moves for stalls.
+- A member in trouble keeps its seat for 5 s. In two runs on one core, a starved one passed for silent just before another really failed, and the unfinished change of members halted the log.
 - A report names no more blocks than three moves of the saved mark take in.
 - No node is found too slow for computing later than its twin, and no stand-in is called. Many nodes that fall silent together get 3 s.
 - With two computing copies, a module goes home once its copy there is complete, without drawing level first.

@@ -10,6 +10,7 @@ namespace myelin {
 namespace {
 
 constexpr double kMsForEachHeldModule = 0.05;
+constexpr Nanos kSeatKeptInOverload = 5 * kSecond;
 
 std::vector<NodeId> members_but(const RunContext& context, NodeId out) {
   std::vector<NodeId> members = context.members;
@@ -64,6 +65,8 @@ std::optional<MemberChange> repair_members(const RunContext& context, const Fail
   const std::vector<NodeId> followers = members_but(context, context.self);
   for (const NodeId out : followers) {
     if (detector.trouble(out).empty() || still_votes(detector, out)) continue;
+    // It may only be starved, and until a successor votes, the loss of another member halts the log.
+    if (context.far_behind() && detector.unchanged_for(out) < kSeatKeptInOverload) continue;
     const std::vector<NodeId> staying = members_but(context, out);
     const auto on_a_third_machine = [&](NodeId node) {
       return detector.healthy(node) &&

@@ -1,3 +1,4 @@
+#include "control/repair/member_repair.h"
 #include "unit/control/steered_run.h"
 
 namespace myelin {
@@ -35,6 +36,14 @@ TEST_F(OverloadedRunTest, ManyNodesThatFallSilentTogetherGetLonger) {
   EXPECT_EQ(detector.trouble(1), "");
   play(2 * kSecond);
   EXPECT_EQ(detector.trouble(1), "silent");
+}
+
+TEST_F(OverloadedRunTest, ASilentMemberKeepsItsSeatForSomeSeconds) {
+  machines[2].memory = -1;
+  play(3 * kSecond);
+  EXPECT_FALSE(repair_members(context, detector));
+  play(3 * kSecond);
+  EXPECT_TRUE(repair_members(context, detector));
 }
 
 TEST_F(OverloadedRunTest, ModulesGoHomeThoughTheirThirdCopiesNeverDrawLevel) {
