@@ -67,16 +67,34 @@ void Commands::send_pieces(Outbox& out) {
   }
 }
 
-// One that has restarted may have lost its disk too. But it took another founder to begin the log, and the
-// only one says that it has not.
-bool Commands::cannot_have_voted(NodeId node) const {
+// Among those that have been sent an Open. Otherwise kNoNode.
+NodeId Commands::only_other_founder(NodeId node) const {
   std::vector<NodeId> founders = setup_.plan.members;
   std::erase_if(founders,
                 [&](NodeId other) { return other == node || !opens_[other].disconnections_at_first; });
-  if (founders.size() != 1 || setup_.options.forked_at) return false;
-  const NodeView& other = cluster_.nodes()[founders.front()];
+  return founders.size() != 1 || setup_.options.forked_at ? kNoNode : founders.front();
+}
+
+// One that has restarted may have lost its disk too. But it took another founder to begin the log, and the
+// only one says that it has not.
+bool Commands::cannot_have_voted(NodeId node) const {
+  const NodeId founder = only_other_founder(node);
+  if (founder == kNoNode) return false;
+  const NodeView& other = cluster_.nodes()[founder];
   return other.reachable && other.status && other.status->replica.voting &&
          !other.status->replica.had_a_leader();
+}
+
+// That one is still storing its log. A member that is opened without its word has no vote, and the two could
+// never begin.
+bool Commands::awaits_other_founder(NodeId node) const {
+  const NodeId founder = only_other_founder(node);
+  if (founder == kNoNode || std::ranges::count(setup_.plan.members, node) == 0) return false;
+  const NodeView& other = cluster_.nodes()[founder];
+  const bool has_told =
+      (other.opened && !other.opened->refusal.empty()) ||
+      (other.status && (other.status->replica.voting || other.status->replica.had_a_leader()));
+  return other.disconnections == opens_[founder].disconnections_at_first && !has_told;
 }
 
 void Commands::send_opens(Outbox& out) {
@@ -99,6 +117,7 @@ void Commands::send_opens(Outbox& out) {
       continue;
     const auto at_first = sent.disconnections_at_first.value_or(view.disconnections);
     const bool founding = open_->founding && (at_first == view.disconnections || cannot_have_voted(node));
+    if (open_->founding && !founding && awaits_other_founder(node)) continue;
     if (open_->setup_file.empty()) open_->setup_file = setup_file(without_lists(setup_));
     Envelope envelope{out.run,
                       msg::Open{{}, founding, list_pieces_for(setup_, node), open_->founding && !founding},

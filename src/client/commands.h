@@ -23,7 +23,9 @@ class Commands {
   void poll(Outbox& out);
 
  private:
+  NodeId only_other_founder(NodeId node) const;
   bool cannot_have_voted(NodeId node) const;
+  bool awaits_other_founder(NodeId node) const;
   bool is_open(NodeId node) const;
   void send_opens(Outbox& out);
   void send_pieces(Outbox& out);

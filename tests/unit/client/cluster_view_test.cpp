@@ -103,6 +103,26 @@ TEST_F(View, ANodeThatMayHaveRestartedDoesNotFoundTheRun) {
   EXPECT_THAT(take_sent<msg::Open>(), IsEmpty());
 }
 
+TEST_F(View, ARestartedFounderIsOpenedOnceTheOnlyOtherHasSaidThatTheLogHasNotBegun) {
+  msg::Status opening = status(Role::kStranger);
+  opening.replica = {};
+  client.commands().open(true);
+  for (const NodeId node : {0, 1}) from(node, opening);
+  EXPECT_THAT(receivers<msg::Open>(), ElementsAre(0, 1));
+  host.sent.clear();
+  client.disconnected(1);
+  from(1, opening);
+  EXPECT_THAT(take_sent<msg::Open>(), IsEmpty());
+  msg::Status founded = status(Role::kWorker);
+  founded.replica.voting = true;
+  founded.replica.position = {};
+  from(0, founded);
+  const auto opens = take_sent<msg::Open>();
+  ASSERT_EQ(opens.size(), 1);
+  EXPECT_EQ(opens[0].first, 1);
+  EXPECT_TRUE(opens[0].second.founding);
+}
+
 // Plays nodes that fetch at once what they get notice of, and returns those that then have an Open.
 std::vector<NodeId> fetch_opens(ScriptedHost& host, Client& sender, RunId run) {
   ScriptedHost node;
