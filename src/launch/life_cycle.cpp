@@ -43,14 +43,16 @@ RunHints heading_for(Tick goal, const RunFolder& folder) {
 
 class Refounded final : public Actor {
  public:
-  Refounded(const RunFolder& folder, const Setup& setup, Intent intent, Tick goal = kMaxTick)
+  Refounded(const RunFolder& folder, const Setup& setup, Intent intent, Tick goal = kMaxTick,
+            std::set<NodeId> slow = {})
       : host_(PosixHost::open({.nodes = folder.addresses(), .key = read_key(folder.key_file())})),
-        refounder_(*host_, setup, heading_for(goal, folder), intent) {
+        refounder_(*host_, setup, heading_for(goal, folder), intent, std::move(slow)) {
     host_->run(*this);
   }
 
   const Refounding& plan() const { return refounder_.result(); }
   bool any_busy() const { return refounder_.any_busy(); }
+  std::set<NodeId> maybe_slow() const { return refounder_.maybe_slow(); }
   std::string connection_errors(const Setup& setup) const {
     std::string lines;
     for (NodeId node = 0; node < setup.nodes.size(); ++node) {
@@ -354,10 +356,16 @@ Stopped stop_run(RunFolder folder, const GoneNodes& gone) {
     secure_snapshots(folder);
     return stopped_as(setup, plan);
   }
-  const Refounded refounded(folder, setup, Intent::kStop);
-  const Refounding& plan = refounded.plan();
+  std::optional<Refounded> refounded(std::in_place, folder, setup, Intent::kStop);
+  // A node that has just restarted with a large log may be silent for seconds. The user must not be advised
+  // to give it up.
+  for (std::set<NodeId> slow; !std::ranges::includes(slow, refounded->maybe_slow());) {
+    slow.merge(refounded->maybe_slow());
+    refounded.emplace(folder, setup, Intent::kStop, kMaxTick, slow);
+  }
+  const Refounding& plan = refounded->plan();
   if (!plan.needed.empty())
-    refuse(command_line("stop", folder.path(), gone), plan, refounded.connection_errors(setup));
+    refuse(command_line("stop", folder.path(), gone), plan, refounded->connection_errors(setup));
   bring_up_to_date(folder, plan.roster, plan.end.progress.saved);
   return stopped_as(setup, plan);
 }

@@ -20,7 +20,8 @@ constexpr Nanos kReminderGap = msg::kLongestLeave / 12;
 constexpr Nanos kLeastDiskTime = msg::kLongestLeave / 2;
 constexpr Nanos kDiskTimeForAByte = 100;  // of the input log
 constexpr Nanos kDiskTimeForAnyLog = 300 * kSecond;
-constexpr int kMostRecalls = 3;  // of one node in one step
+constexpr int kMostRecalls = 3;        // of one node in one step
+constexpr int kFewDisconnections = 4;  // a node that is down refuses the connection for each ping
 constexpr std::size_t kIdleBacklogBytes = 1 << 16;
 
 }  // namespace
@@ -31,8 +32,9 @@ msg::Refound first_seed(const Refounding& plan) {
   return {plan.order->roster, encode(log)};
 }
 
-Refounder::Refounder(Host& host, const Setup& setup, const RunHints& folder, Intent intent)
-    : host_(host), setup_(setup), folder_(folder), intent_(intent) {
+Refounder::Refounder(Host& host, const Setup& setup, const RunHints& folder, Intent intent,
+                     std::set<NodeId> slow)
+    : host_(host), setup_(setup), folder_(folder), intent_(intent), slow_(std::move(slow)) {
   ask_all(Step::kLook);
 }
 
@@ -48,6 +50,7 @@ void Refounder::begin(Step step, Message request, const std::vector<NodeId>& nod
 
 void Refounder::ask_all(Step step) {
   fetching_ = passed_over_ = false;
+  maybe_slow_.clear();
   // They may be obeying another run's command, and a node obeys one at a time.
   uninvolved_.clear();
   holdings_.resize(setup_.nodes.size());
@@ -69,6 +72,14 @@ const Refounding& Refounder::result() const {
   return plan_;
 }
 
+std::set<NodeId> Refounder::maybe_slow() const {
+  std::set<NodeId> nodes = maybe_slow_;
+  if (!plan_.obstacle.empty() || answering().empty()) return nodes;
+  std::erase_if(nodes,
+                [&](NodeId node) { return std::ranges::count(plan_.needed, setup_.nodes[node].name) == 0; });
+  return nodes;
+}
+
 void Refounder::do_without(NodeId node, const std::string& reason) {
   unfit_.insert(node);
   holdings_[node].reset();
@@ -80,6 +91,7 @@ void Refounder::receive(Peer from, ByteView message) {
   const auto awaited = awaited_.find(from);
   if (awaited == awaited_.end()) return;
   awaited->second.heard = host_.now();
+  awaited->second.disconnections = 0;
   ever_heard_.insert(from);
   auto* holdings = std::get_if<msg::Holdings>(&envelope.message);
   const auto* answer = std::get_if<msg::Opened>(&envelope.message);
@@ -141,6 +153,7 @@ bool Refounder::still_fits_the_plan(NodeId node, const msg::Holdings& holdings) 
 void Refounder::disconnected(Peer peer) {
   const auto awaited = awaited_.find(peer);
   if (awaited == awaited_.end()) return;
+  ++awaited->second.disconnections;
   if (fetching_) old_log_.interrupt();
   if (new_log_.name().size != 0) awaited->second.ask_at = 0;
 }
@@ -298,10 +311,13 @@ Nanos Refounder::poll() {
   const bool transferring = fetching_ || new_log_.name().size != 0;
   const Nanos deadline = began_ + time_for_disks();
   std::erase_if(awaited_, [&](const auto& entry) {
-    const bool may_be_busy = (transferring || old_log_.name().size != 0) && ever_heard_.contains(entry.first);
+    const bool may_be_busy = slow_.contains(entry.first) || ((transferring || old_log_.name().size != 0) &&
+                                                             ever_heard_.contains(entry.first));
     const bool silent = out.due(entry.second.heard + (may_be_busy ? kSilenceInTransfer : kSilence));
     const bool given_up = silent || out.due(deadline);
     any_busy_ |= given_up && !silent;
+    if (silent && step_ <= Step::kLeave && entry.second.disconnections <= kFewDisconnections)
+      maybe_slow_.insert(entry.first);
     const bool hangs = entry.second.disk_hangs && !silent;
     if (given_up && step_ >= Step::kFirstSeed) do_without(entry.first, "it stopped answering");
     if (given_up && hangs)

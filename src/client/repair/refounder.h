@@ -14,8 +14,10 @@ msg::Refound first_seed(const Refounding& plan);
 
 class Refounder final : public Actor {
  public:
-  // `setup` has the cluster's outsiders too, and must outlive this.
-  Refounder(Host& host, const Setup& setup, const RunHints& folder, Intent intent);
+  // `setup` has the cluster's outsiders too, and must outlive this. The `slow` nodes may be silent for
+  // longer.
+  Refounder(Host& host, const Setup& setup, const RunHints& folder, Intent intent,
+            std::set<NodeId> slow = {});
 
   bool done() const { return step_ == Step::kDone; }
   // Once done. It has only a roster, and no end, if the run is going on under a leader. Throws RunError if it
@@ -23,6 +25,8 @@ class Refounder final : public Actor {
   const Refounding& result() const;
   // A node that gave no holdings is there, and busy with its disk.
   bool any_busy() const { return any_busy_; }
+  // Once done: the nodes that it could not do without, and that were silent but did not refuse connections.
+  std::set<NodeId> maybe_slow() const;
   // The nodes whose disks hang, if it is waiting for nothing else.
   std::vector<std::string> stalled() const;
 
@@ -44,6 +48,7 @@ class Refounder final : public Actor {
     std::optional<msg::HoldingsRequest> recall;
     std::string refusal;
     int recalls = 0;
+    int disconnections = 0;  // since it was last heard
   };
 
   void begin(Step step, Message request, const std::vector<NodeId>& nodes);
@@ -68,6 +73,8 @@ class Refounder final : public Actor {
   const Setup& setup_;
   RunHints folder_;
   Intent intent_;
+  std::set<NodeId> slow_;
+  std::set<NodeId> maybe_slow_;  // in the last round of holdings
   Step step_ = Step::kLook;
   Message request_;
   Nanos began_ = 0;

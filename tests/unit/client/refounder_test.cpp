@@ -27,6 +27,23 @@ TEST_F(RefounderTest, WaitsLongButNotForEverForNodesThatAreAllReadingTheirLogs) 
   EXPECT_TRUE(refounder.any_busy());
 }
 
+TEST_F(RefounderTest, TellsSilentNodesFromThoseThatAreDownAndCanWaitLongerForThem) {
+  const auto refuse_for_five_seconds = [&](Refounder& refounder) {
+    refounder.disconnected(0);
+    for (const Nanos end = host.time + 5 * kSecond; host.time < end; host.time += 100 * kMillisecond) {
+      for (NodeId node = 2; node < setup->nodes.size(); ++node) refounder.disconnected(node);
+      refounder.poll();
+    }
+  };
+  Refounder first(host, *setup, {}, Intent::kStop);
+  refuse_for_five_seconds(first);
+  ASSERT_TRUE(first.done());
+  EXPECT_EQ(first.maybe_slow(), (std::set<NodeId>{0, 1}));
+  Refounder second(host, *setup, {}, Intent::kStop, first.maybe_slow());
+  refuse_for_five_seconds(second);
+  EXPECT_FALSE(second.done());
+}
+
 TEST_F(RefounderTest, NamesTheHungDisksThatItCannotDoWithoutAndWaitsForThem) {
   Refounder refounder(host, *setup, {}, Intent::kStop);
   const auto hang_for = [&](Nanos duration) {
