@@ -161,6 +161,7 @@ void Supervisor::follow() {
       line_.note(news);
     }
     look();
+    discount_own_pause();
     called_off_ = !under_way_ && last_.led && last_.called_off;
     if (called_off_) return;
     // That `stop` may have looked at the run just before it went on.
@@ -243,8 +244,18 @@ void Supervisor::look() {
   });
 }
 
-void Supervisor::check_start() {
+// The members were not silent while this command was paused or starved.
+void Supervisor::discount_own_pause() {
+  constexpr Nanos kLongestGap = kSecond;
   const Nanos now = monotonic_now();
+  const Nanos gap = now - std::exchange(looked_at_, now);
+  if (gap <= kLongestGap) return;
+  hopeful_ += gap - kLongestGap;
+  if (absent_since_ != kNever) absent_since_ += gap - kLongestGap;
+}
+
+void Supervisor::check_start() {
+  const Nanos now = looked_at_;
   // Members that are still opening a new run may begin it, and it must then be stopped.
   const bool may_take_root =
       !took_root_ && last_.members_opening + last_.members_opened >= kQuorum && now - began_ < kTimeToReach;
@@ -331,7 +342,7 @@ void Supervisor::steer() {
 void Supervisor::check_members() {
   if (last_.led && !last_.progress.former_members.empty())
     throw NeedsFounding("the members of the input log have changed since the run ended", attempt_);
-  const Nanos now = monotonic_now();
+  const Nanos now = looked_at_;
   absent_since_ = last_.absent.size() == 1 ? std::min(absent_since_, now) : kNever;
   if (absent_since_ == kNever) return;
   hopeful_ = now;

@@ -64,6 +64,7 @@ class Supervisor {
   void claim_nodes();
   void follow();
   void look();
+  void discount_own_pause();
   void check_start();
   void check_going();
   void steer();
@@ -90,6 +91,7 @@ class Supervisor {
   ProgressLine line_{setup_, log_};
   Nanos began_;
   Nanos hopeful_;  // when there was last a reason to expect a leader
+  Nanos looked_at_ = began_;
   OutageWatch outage_;
   Restorer restorer_{folder_};
   bool saw_it_going_ = false;
