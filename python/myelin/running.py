@@ -81,6 +81,7 @@ class Job:
         self._owner = os.getpid()
         self._stopped = False
         self._reported = False  # how it ended
+        self._stop_failed = False
         self._connections: list[Connection] = []  # so that none is freed with samples on their way
         with tempfile.TemporaryFile() as log:
             # In a session of its own: it would take Ctrl-C followed by stop() as an order to quit at once.
@@ -104,7 +105,7 @@ class Job:
                 for links in open_links():  # the stop would refuse the input that is on its way
                     if links.folder.path() == self.path.resolve():
                         links.flush_beside(error)
-            elif self._owner == os.getpid() and self._can_finish():
+            elif self._owner == os.getpid() and not self._stop_failed and self._can_finish():
                 self.wait()
         except BaseException:
             self._stop_or_warn()
@@ -142,10 +143,10 @@ class Job:
             self._process.terminate()
         self._reap(None)
         if not self._reported and (shortfall := _STEPS_NOT_SAVED.search(self._last_words)):
-            self._reported = True
+            self._reported = self._stop_failed = True
             raise RunError(shortfall[0])
         if not self._reported and self._may_go_on():
-            self._reported = True
+            self._reported = self._stop_failed = True
             last_line = _TOLD_STATUS.sub("", self._last_words).strip().rpartition("\n")[2]
             raise RunError(
                 f"the cluster has not confirmed the stop, and may keep this run until "
