@@ -1,5 +1,6 @@
 #include "node/refounding_server.h"
 
+#include "base/hash.h"
 #include "consensus/log_copy.h"
 #include "control/founding/generation_files.h"
 #include "control/founding/lineage.h"
@@ -37,6 +38,8 @@ std::shared_ptr<const Setup> take_lent_setup(Files& files, RunId run, ByteView s
   return descends ? setup : nullptr;
 }
 
+Digest digest_of_request(RunId run, const Message& request) { return hash(encode_envelope({run, request})); }
+
 }  // namespace
 
 bool is_about_a_parcel(const Message& message) {
@@ -60,28 +63,44 @@ void RefoundingServer::send(Peer to, RunId run, Message message) {
   host_.send(to, Channel::kUrgent, encode_envelope({run, std::move(message)}));
 }
 
+void RefoundingServer::take_on(Peer from, RunId run, const Message& request) {
+  request_ = digest_of_request(run, request);
+  askers_ = {from};
+}
+
+void RefoundingServer::reply(RunId run, const Message& message) {
+  for (const Peer asker : std::exchange(askers_, {})) send(asker, run, message);
+}
+
 void RefoundingServer::receive(Peer from, RunId run, Message& message, const Setup* running) {
   if (is_about_a_parcel(message)) return move_logs(from, run, message);
-  if (busy_) return;
+  if (busy_) {
+    // A command whose connection has broken comes back as another peer. If the work had to be done again for
+    // that, no answer would get over a link that breaks sooner than the disk is done.
+    if (digest_of_request(run, message) == request_) askers_.insert(from);
+    return;
+  }
   if (auto* order = std::get_if<msg::Refound>(&message)) return found(from, run, std::move(*order));
+  take_on(from, run, message);
   if (auto* order = std::get_if<msg::Dismiss>(&message)) {
-    obey(from, run, [run, order = std::move(*order)](Files& files) { dismiss(files, run, order); });
+    obey(run, [run, order = std::move(*order)](Files& files) { dismiss(files, run, order); });
     if (left_ == run) left_until_ = host_.now() + kTimeToDismissAll;
     return;
   }
   auto& request = std::get<msg::HoldingsRequest>(message);
   if (!request.leave) {
-    if (running == nullptr) return tell_holdings(from, run, std::move(request));
+    if (running == nullptr) return tell_holdings(run, std::move(request));
     return send(from, run, msg::Holdings{.running = true, .roster = msg::Roster::of(*running)});
   }
   leave_(run);
   left_ = run;
   left_until_ = host_.now() + msg::kLongestLeave;
   busy_ = true;
-  after_writes(host_, lifeline_, [this, from, run, request] { tell_holdings(from, run, request); });
+  after_writes(host_, lifeline_, [this, run, request] { tell_holdings(run, request); });
 }
 
 void RefoundingServer::found(Peer from, RunId run, msg::Refound order) {
+  take_on(from, run, order);
   if (order.large_log.size != 0 && run != 0 && left_ == run) {
     if (new_log_.name() != order.large_log) new_log_ = ParcelAssembly(order.large_log);
     if (std::exchange(new_log_from_, from) != from) new_log_.interrupt();
@@ -93,7 +112,7 @@ void RefoundingServer::found(Peer from, RunId run, msg::Refound order) {
     }
     order.log = std::move(std::exchange(new_log_, ParcelAssembly()).bytes());
   }
-  obey(from, run, [run, order = std::move(order)](Files& files) { obey_founding(files, run, order); });
+  obey(run, [run, order = std::move(order)](Files& files) { obey_founding(files, run, order); });
 }
 
 void RefoundingServer::move_logs(Peer from, RunId run, const Message& message) {
@@ -118,7 +137,7 @@ void RefoundingServer::come_back() {
   left_until_ = kNever;
 }
 
-void RefoundingServer::tell_holdings(Peer to, RunId run, msg::HoldingsRequest request) {
+void RefoundingServer::tell_holdings(RunId run, msg::HoldingsRequest request) {
   busy_ = true;
   lifeline_.on_disk(
       host_, DiskLane::kArchive,
@@ -129,8 +148,8 @@ void RefoundingServer::tell_holdings(Peer to, RunId run, msg::HoldingsRequest re
         Parcel log(holdings.log);
         return std::pair(std::move(holdings), std::move(log));
       },
-      [this, to, run, left = request.leave](std::pair<msg::Holdings, Parcel> found,
-                                            const std::string& /*error*/) {
+      [this, run, left = request.leave](std::pair<msg::Holdings, Parcel> found,
+                                        const std::string& /*error*/) {
         auto& [holdings, log] = found;
         holdings.large_log = log.name();
         own_log_ = std::move(log);
@@ -140,12 +159,12 @@ void RefoundingServer::tell_holdings(Peer to, RunId run, msg::HoldingsRequest re
         holdings.left = left;
         holdings.threads = threads_;
         holdings.memory = host_.memory_limit();
-        send(to, run, std::move(holdings));
+        reply(run, std::move(holdings));
       });
 }
 
-void RefoundingServer::obey(Peer from, RunId run, std::function<void(Files&)> order) {
-  if (run == 0 || left_ != run) return send(from, run, msg::Opened{"another command has taken the run over"});
+void RefoundingServer::obey(RunId run, std::function<void(Files&)> order) {
+  if (run == 0 || left_ != run) return reply(run, msg::Opened{"another command has taken the run over"});
   busy_ = true;
   lifeline_.on_disk(
       host_, DiskLane::kArchive,
@@ -157,10 +176,10 @@ void RefoundingServer::obey(Peer from, RunId run, std::function<void(Files&)> or
           return msg::Opened{error.what(), true};
         }
       },
-      [this, from, run](const msg::Opened& answer, const std::string& error) {
+      [this, run](const msg::Opened& answer, const std::string& error) {
         busy_ = false;
         changed_();
-        send(from, run, error.empty() ? answer : msg::Opened{error});
+        reply(run, error.empty() ? answer : msg::Opened{error});
       });
 }
 

@@ -41,10 +41,12 @@ class RefoundingServer {
  private:
   void send(Peer to, RunId run, Message message);
   bool may_tell(Peer peer);
-  void tell_holdings(Peer to, RunId run, msg::HoldingsRequest request);
+  void tell_holdings(RunId run, msg::HoldingsRequest request);
   void found(Peer from, RunId run, msg::Refound order);
   void move_logs(Peer from, RunId run, const Message& message);
-  void obey(Peer from, RunId run, std::function<void(Files&)> order);
+  void take_on(Peer from, RunId run, const Message& request);
+  void reply(RunId run, const Message& message);
+  void obey(RunId run, std::function<void(Files&)> order);
 
   Host& host_;
   std::uint32_t threads_;
@@ -53,8 +55,10 @@ class RefoundingServer {
   std::shared_ptr<const Setup> spare_;
   RunId left_ = 0;
   Nanos left_until_ = kNever;
-  bool busy_ = false;    // requests are dropped meanwhile, and come again
-  std::set<Peer> told_;  // of an end, lately
+  Digest request_ = 0;     // that it is busy with
+  std::set<Peer> askers_;  // of that
+  bool busy_ = false;      // requests are dropped meanwhile, and come again
+  std::set<Peer> told_;    // of an end, lately
   Nanos forget_told_at_ = INT64_MIN;
   std::pair<RunId, EndNotice> last_told_;
   Parcel own_log_;  // as the last Holdings had it

@@ -155,7 +155,7 @@ void Refounder::disconnected(Peer peer) {
   if (awaited == awaited_.end()) return;
   ++awaited->second.disconnections;
   if (fetching_) old_log_.interrupt();
-  if (new_log_.name().size != 0) awaited->second.ask_at = 0;
+  if (new_log_.name().size != 0 || awaited->second.disconnections == 1) awaited->second.ask_at = 0;
 }
 
 void Refounder::move_logs(NodeId from, const Message& message) {
