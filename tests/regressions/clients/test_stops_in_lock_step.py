@@ -11,11 +11,14 @@ from pathlib import Path
 
 import myelin
 import pytest
-from commands import attempt, await_folder, begin, finish, in_background
+from commands import attempt, await_folder, begin, finish, in_background, status_if_any
 from harness import PATIENCE_S, wait_until
 from lab import ON_CLUSTER, Lab, without
 from robots import LOCKSTEP
 from verdict import promise
+
+# In the first 256 ticks, a new holder can recompute a lost module from its senders alone.
+SAVED = 510
 
 
 def motor_before_cortex(cells=1_000_000, with_sensor=True, motor_on=None, cortex_on=None):
@@ -62,46 +65,55 @@ def test_a_stop_from_outside_keeps_every_step_of_a_robot_that_steps_on(cli, with
 
 def signal_command(number):
     """While the run's command is paused, it cannot recompute the cortex and get the steps saved after all."""
-    # One that has yet to see the run start would count its pause as the members' silence.
     wait_until(Path("run/startup.json").exists, "the command has seen the run start")
     os.kill(int(json.loads(Path("run/run.json").read_text())["options"]["made_by_pid"]), number)
+
+
+def silence_the_cortex(lab):
+    """Pauses the command and the cortex's holders, once no node stands in for one of those."""
+
+    def is_at_home():
+        status = status_if_any(lab.myelin, "run")
+        holders = [node["name"] for node in status.get("nodes", []) if "cortex" in node["modules"]]
+        return holders == ["n3", "n4"] and not status["degraded"]
+
+    signal_command(signal.SIGSTOP)
+    wait_until(is_at_home, "only n3 and n4 hold the cortex")
+    lab.signal(signal.SIGSTOP, 3, 4)
 
 
 def test_a_stop_that_cannot_save_returned_steps_fails(cli):
     lab = Lab(cli, 5).start()
     model = motor_before_cortex(1000, motor_on=["n0", "n1"], cortex_on=["n3", "n4"])
-    job = myelin.start(model, "run", 1000, pace="lockstep", cluster=lab.file)
-    with job.connect() as run:
-        run.step(10)
-        assert run.saved() == 10
-        signal_command(signal.SIGSTOP)
+    with myelin.start(model, "run", 1500, pace="lockstep", cluster=lab.file) as job, job.connect() as run:
+        run.step(SAVED)
+        assert run.saved() == SAVED
         try:
-            lab.signal(signal.SIGSTOP, 3, 4)
+            silence_the_cortex(lab)
             run.step(490)
             stop = attempt(cli, "stop", "run")
         finally:
             signal_command(signal.SIGCONT)
         with promise():
             assert stop.returncode == 1
-            assert "could not save the steps that had returned, up to tick 500" in stop.stderr
+            assert "could not save the steps that had returned, up to tick 1000" in stop.stderr
         wait_until(job.done, "the command has heard of the end")
         with pytest.raises(myelin.RunError, match="could not save the steps"):
             job.stop()
     lab.signal(signal.SIGCONT, 3, 4)
-    cli("resume", "run", "--ticks", 500)
+    cli("resume", "run", "--ticks", 1000)
 
 
 def stall_behind_returned_steps(cli, cells):
-    """A dead robot's steps have returned up to tick 2,000, 10 ticks are saved, and the command is paused."""
+    """A dead robot's steps have returned up to tick 2,500, 510 ticks are saved, and the command is paused."""
     lab = Lab(cli, 5).start()
     motor_before_cortex(cells, motor_on=["n0", "n1"], cortex_on=["n3", "n4"]).save("model.toml")
     cli.start("run", "model.toml", "--out", "run", "--ticks", 5000, "--pace", "lockstep", *ON_CLUSTER)
     await_folder(cli, "run")
     with myelin.connect("run") as run:
-        run.step(10)
-        assert run.saved() == 10
-    signal_command(signal.SIGSTOP)
-    lab.signal(signal.SIGSTOP, 3, 4)
+        run.step(SAVED)
+        assert run.saved() == SAVED
+    silence_the_cortex(lab)
     robot = "import myelin, os; run = myelin.connect('run'); run.step(1990); os._exit(0)"
     subprocess.run([sys.executable, "-c", robot], check=True, timeout=PATIENCE_S)
     return lab
@@ -114,7 +126,7 @@ def test_a_stop_waits_for_the_last_step_of_a_robot_that_has_died(cli):
     time.sleep(3)
     lab.signal(signal.SIGCONT, 3, 4)
     with promise():
-        assert "stopped at saved tick 2000" in finish(stop, PATIENCE_S).stderr
+        assert "stopped at saved tick 2500" in finish(stop, PATIENCE_S).stderr
 
 
 @pytest.mark.parametrize("gone", [(), (0,)])
@@ -125,22 +137,22 @@ def test_a_stop_after_a_crash_fails_if_steps_are_not_saved(cli, gone):
     stop = attempt(cli, "stop", "run", *without(*gone))
     with promise():
         assert stop.returncode == 1
-        assert "may have returned before the run halted, up to tick 2000" in stop.stderr
-    assert "stopped at saved tick 10" in cli("stop", "run", *without(*gone)).stderr
-    cli("resume", "run", "--ticks", 2000, *without(*gone))
+        assert "may have returned before the run halted, up to tick 2500" in stop.stderr
+    assert f"stopped at saved tick {SAVED}" in cli("stop", "run", *without(*gone)).stderr
+    cli("resume", "run", "--ticks", 2500, *without(*gone))
 
 
 def test_a_stop_early_in_a_resume_keeps_the_steps_from_before_the_crash(cli):
     lab = stall_behind_returned_steps(cli, 500_000)
     lab.cut_power()
     lab.start()
-    # It is over 10 if a third node got the cortex before both of its holders were paused.
+    # It is over SAVED if a third node got the cortex before both of its holders were paused.
     saved = cli.status("run")["saved_ticks"]
     cli.start("resume", "run")
-    cli.wait_for_saved("run", min(max(saved, 10) + 1, 2000))
+    cli.wait_for_saved("run", min(max(saved, SAVED) + 1, 2500))
     cli("stop", "run")
     with promise():
-        assert cli.status("run")["saved_ticks"] == 2000
+        assert cli.status("run")["saved_ticks"] == 2500
 
 
 @pytest.mark.parametrize("crash", ["robot", "nodes"])
@@ -149,9 +161,8 @@ def test_a_stop_knows_of_steps_that_only_read_a_model_without_inputs(cli, crash)
     motor_before_cortex(1000, False, motor_on=["n0", "n1"], cortex_on=["n3", "n4"]).save("model.toml")
     cli.start("run", "model.toml", "--out", "run", "--ticks", 10**8, "--pace", "lockstep", *ON_CLUSTER)
     await_folder(cli, "run")
-    cli.wait_for_saved("run", 1)
-    signal_command(signal.SIGSTOP)
-    lab.signal(signal.SIGSTOP, 3, 4)
+    cli.wait_for_saved("run", SAVED)
+    silence_the_cortex(lab)
     returned = cli.status("run")["saved_ticks"] + 1000
     robot = f"import myelin, os; run = myelin.connect('run'); run.step({returned}); os._exit(0)"
     subprocess.run([sys.executable, "-c", robot], check=True, timeout=PATIENCE_S)

@@ -1,0 +1,25 @@
+#include "node/refounding_server.h"
+
+#include "unit/protocol/lone_node.h"
+
+namespace myelin {
+namespace {
+
+class BusyDisk : public ::testing::Test, protected testing::LoneNode {};
+
+TEST_F(BusyDisk, ARequestThatIsRepeatedOverANewConnectionGetsTheAnswerAndNoOtherDoes) {
+  RefoundingServer server(context.host, 1, [](RunId /*run*/) {}, [] {});
+  const auto ask = [&](Peer from, Message request) {
+    server.receive(from, context.run->id, request, nullptr);
+  };
+  ask(1, msg::HoldingsRequest{false});
+  ask(2, msg::HoldingsRequest{false});
+  ask(3, msg::HoldingsRequest{true});
+  run_for(kSecond, [] {});
+  ASSERT_EQ(sent.size(), 2);
+  EXPECT_EQ(sent[1].first, 2);
+  EXPECT_TRUE(std::holds_alternative<msg::Holdings>(sent[1].second));
+}
+
+}  // namespace
+}  // namespace myelin
