@@ -202,3 +202,16 @@ The tests in `test_idle_holders` need a live `resume`, so they cannot pause it. 
 
 Four assertions follow a change of words, and check the same refusal with the same nodes. "No word of it from" became "no answer from" in `quorum_test.cpp`, `life_cycle_test.cpp` and `test_whole_or_nothing.py`.
 "Founded anew" became "rebuilt the input log" in `run_folder_test.cpp`.
+
+## Stops behind a lost module
+
+A model that wrote neither commit read these two.
+
+| commit | as strict? |
+|---|---|
+| 860f580b | Yes: it only pauses the command, and keeps every assertion and limit |
+| 53c7fe85 | No: it dropped the job's `with` block, whose end raised the failure twice. That is mended, and the block is back |
+
+It then changed `test_stops_in_lock_step`, which another model has yet to check. The tests paused both holders of the cortex at saved tick 10, and took the module for lost. But in the first 256 ticks
+a new holder can compute it from its senders, and under load a third node may hold it already. With eight copies on one core, other nodes logged the cortex and saved every step in 3 runs of 24.
+The pause now comes at tick 510, once `status` shows only those two holders. As many steps return after it as before, and each asserted tick is 500 later. All 24 runs pass.
