@@ -215,3 +215,18 @@ A model that wrote neither commit read these two.
 It then changed `test_stops_in_lock_step`, which another model has yet to check. The tests paused both holders of the cortex at saved tick 10, and took the module for lost. But in the first 256 ticks
 a new holder can compute it from its senders, and under load a third node may hold it already. With eight copies on one core, other nodes logged the cortex and saved every step in 3 runs of 24.
 The pause now comes at tick 510, once `status` shows only those two holders. As many steps return after it as before, and each asserted tick is 500 later. All 24 runs pass.
+
+## Verdicts on the changes from 53c7fe85 to 950bbe44
+
+A model that wrote none of them read the changes. It ran none of these tests, and did not read the failed runs' folders.
+
+| Change | As strict? |
+|---|---|
+| The old disk's return | Yes. Only the test's own `rename` is repeated, and the node starts on the same old disk |
+| `test_one_disk_fills_up` | Yes. The fault still meets a burst, and the victim must still keep its record. The run must now also be whole first |
+| The loss beside a node that was down for the resume | The assertion is the same, but the case is narrower. The absent outsider is now one that the run did not know at its start, so this test no longer covers a known one |
+| The holders in `test_learning_faults` | **Weaker in its workload.** The checks are the same, and the wait is right. But `two_holders` waits after `start` has found a burst, so the fault can miss that burst. Before, one `status` lay between them. A wait for the next burst would mend it |
+| `check_samples_are_answered` | Yes, by its stated rule. It excuses more samples, but only by the tick in which they really left, and the limit of 3,000 ticks stays |
+| The four reworded refusals | Yes. They ask for the same refusals and nodes |
+| `test_formats`, the recorder's `--status-gap`, and the manual's paths | Yes. There is one more fixture, and the gap's default is the old value |
+| The `Makefile` | Every test runs with the same checks, but **under less load**: 12 at once on 32 cores instead of 20, and after the C++ tests and lint. So a pass does not show that a failure under the old load is mended. If one of those stages fails, the Python tests do not run |
