@@ -16,8 +16,8 @@ It begins with **Fewer** if the other was only simulated, judged on paper, measu
 | `lab` outlasts restarts, a wiped zone and a power cut on nine nodes | A test in `tests/faults/test_zones.py` | met | |
 | `make build` in 15 core-minutes | [17.6 against 66.7](build-time.md#the-build). It was 14.3 on a faster machine before the new features. The last commit was not measured | **missed** | **Fewer:** one unit for each target. Less optimization was timed on one unit only: 49 to 57 s against 62 |
 | `.ci/run` in 15 minutes | Not yet timed in its last form | **given up** | [Side by side](build-time.md#not-all-stages-side-by-side) it took 13 to 16 minutes, but fault tests failed. The Python tests now follow the other stages |
-| 10,000 fresh seeds of `myelin_sim` | [None failed](all-three-members.md#what-10000-fresh-histories-leave) at e5a91d6. Not yet repeated | **open** | |
-| The same with `--commands` | 12 failed at 46b8fdf, and were mended. Not yet repeated | **open** | |
+| 10,000 fresh seeds of `myelin_sim` | [None failed](all-three-members.md#what-10000-fresh-histories-leave) at e5a91d6 or 53c7fe85. Not repeated on the last commit | **open** | |
+| The same with `--commands` | 12 failed at 46b8fdf, and were mended, as were two later ones. None of about 6,500 failed at 53c7fe85. Not repeated on the last commit | **open** | |
 | **Catching up, on one machine** | | | |
 | A slow node in a burst: 0.6 of the lateness, 0.4 of the time | [0.74 and 0.77](helpers-on-real-processes.md#against-the-targets), as medians of three and not seven | **missed** | **Fewer:** the controller's [first version](timed-against-0.2.0.md#paced-d0833b39) gave 0.99 and 1.14. [Warm spares](helpers-on-real-processes.md#designs-that-lost) were only simulated |
 | A lost node in a burst: the same | 0.60, and at most 0.51 | lateness met, time **not shown** | **Fewer:** the first version gave 1.09 and 1.30. More frames while late left the pace as it was |
@@ -65,9 +65,9 @@ It begins with **Fewer** if the other was only simulated, judged on paper, measu
 | `gather`: the same | 0.78, 0.72, 0.46 | **missed** for large ones | *Two:* turns by chunk 3.7 s; by answer 3.2, and 2.4 with shorter reads |
 | 400 nodes: connections, messages, idle time and failover within twice those of 40 | [Met](four-hundred-nodes.md#against-the-targets), but one node has about 400 connections for 28 once a run is stored | **missed** for that node | **Fewer:** none was tried |
 | There, `status`, `stop` and `resume` in 3 s | 0.2 to 1.1 s, by a slowed clock | met | |
-| An hour's soak under faults, judged right | The soak has not yet been judged | **open** | |
-| Its longest gap in actuator values: 20 ms | The soak has not yet been judged | **open** | |
-| Its memory stays flat | The soak has not yet been judged | **open** | |
+| An hour's soak under faults, judged right | [15 of 15 checks](an-hours-soak.md) in 55 minutes, with 8 regions | **partly met** | |
+| Its longest gap in actuator values: 20 ms | 1,501 ms on a shared disk, and 21 ms in memory | **missed** | **Fewer** |
+| Its memory stays flat | It grew by 0.5 MB a minute | **missed** | **Fewer:** none |
 | **Steps of 0.1 ms** | | | |
 | Deterministic networks fire NEST's spikes | [Exactly](steps-within-the-tick.md#single-precision-at-a-fine-step) for current-based and Izhikevich cells, and 98.5 to 99.8% for conductance cells | met, but for those | |
 | The microcircuit on 32 cores: 0.15 | [0.28](tiles-of-spikes.md#where-it-stands), where NEST takes 8.3 | **missed** | *Two:* [buckets](rounds-and-buckets.md) 0.63; tiles 0.28 |
@@ -92,9 +92,9 @@ It begins with **Fewer** if the other was only simulated, judged on paper, measu
 | `offer`, `at`, `now`, `replay --probe`, a ROS node, and probes in the view | [Built](robots-and-ros.md). `tests/system/test_view.py` uses a browser | met | |
 | The ROS node adds 2 ms at p99 | [2.2 to 2.6 ms](robots-and-ros.md#the-node) | **missed** | *Two:* two threads 3.3 to 4.8 ms; one that polls 2.2 to 2.6. The timing node changed between them |
 | An independent check after the last change | [The promises that it tried held](independent-check-of-0.3.0.md) at 53c7fe85, which is not the last commit. Drains were not reached, and two findings are not traced | **partly met** | |
-| Both sanitizers pass | Not yet run on the last commit | **open** | |
+| Both sanitizers pass | No reports so far, but neither run was whole, and three system tests failed on an overloaded machine | **open** | |
 | Runs of all four releases read, resume, fork and replay | Tested with the stored runs in `tests/fixtures/` | met | |
 | A manual in three parts, with a glossary and recipes for errors | [Built](../docs/README.md) | met | |
-| Its guide is followed from the wheel | The journal has no record of it | **not shown** | |
+| Its guide is followed from the wheel | A model followed it from a fresh environment, without ROS | met | |
 | Public headers and tests have folders by subject | `include/client/`, and subfolders of `client`, `control` and the regression tests | met | |
 | `lab` is timed beside 0.2.0 and the first working commit | [1.00 on 91 cores](on-separate-machines.md#the-fifth-set-53c7fe85), against 1.00 on 87, and 1.56 on 161 | met | |

@@ -17,6 +17,7 @@ def two_holders(rig):
 
     def if_two():
         rig.until_whole()
+        rig.until_burst()
         holders = rig.holders("pupil")
         return len(holders) == 2 and holders
 
