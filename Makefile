@@ -3,7 +3,7 @@
 BUILD ?= build
 JOBS ?= $(shell nproc)
 # A test in Python takes one core on average, but several while its nodes run in real time.
-PYTEST_JOBS ?= $(shell echo $$(( (3 * $(JOBS) + 5) / 8 )))
+PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
 VENV := .venv/bin
 find_files = $(sort $(shell find $(wildcard $(1)) -type f \( $(2) \)))
@@ -37,8 +37,10 @@ test-spec: packages
 	nice spec/check.sh
 
 # Tests send SIGINT and SIGHUP, which a job in the background or under nohup would inherit as ignored.
+PYTEST = env --default-signal=INT,HUP --unset=MAKEFLAGS $(VENV)/pytest
 test-python: build-tests packages-test ros
-	env --default-signal=INT,HUP --unset=MAKEFLAGS $(VENV)/pytest --numprocesses $(PYTEST_JOBS) --dist worksteal
+	$(PYTEST) -m 'not alone' --numprocesses $(PYTEST_JOBS) --dist worksteal
+	$(PYTEST) -m alone tests/regressions
 
 sanitize: sanitize-address sanitize-thread
 

@@ -28,7 +28,9 @@ gather() {
 }
 if [ -e "$run/run.json" ] && ! gather; then
   myelin cluster up slurm.toml
-  myelin stop "$run"
+  # A machine that does not come up now goes with the allocation, so there is nothing to wait for.
+  gone=$(myelin cluster status slurm.toml | awk -F ': ' 'NF > 1 && $2 !~ /^up/ { print "--without", $1 }')
+  myelin stop "$run" || myelin stop "$run" $gone
   gather || status=1
 fi
 

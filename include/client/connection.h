@@ -94,7 +94,8 @@ class Connection {
   // It is being prepared or is running, and is not halted.
   bool goes_on();
   // Those answer from the run's latest word, which may be 25 ms old. This waits for a new one, if one comes.
-  void catch_up();
+  // False if the run is not known to have ended, and no node answers.
+  bool catch_up();
   // The run was at rest on its disks, and has been started again since. That takes a new connection.
   bool outdated();
   // Before any input: its steps follow those of that connection, and may repeat its last.
@@ -161,6 +162,7 @@ class Connection {
 
   // For those who start, watch and stop runs. `action` has the client to itself, and a poll follows it.
   void with_client(const std::function<void(Client&)>& action);
+  Session& session() { return *session_; }
   // Until `done` holds, which is tested after every event and may copy from the view. False if the time
   // runs out. Silent nodes are no error here.
   bool wait_until(const std::function<bool(const ClusterView&)>& done, Nanos timeout = kNever);
@@ -171,6 +173,7 @@ class Connection {
   enum class Route : std::uint8_t { kDirect, kInTurn };  // with this connection's steps
   Receipt submit(std::uint32_t sensor, Sample sample, Route route);
   const std::shared_ptr<Session>& session_of(std::uint32_t sensor) const;
+  std::string unsaved_steps();
   Steps& steps(Client& client);
 
   RunFolder folder_;

@@ -32,6 +32,7 @@ class LogReader {
   Tick first_tick() const { return first_tick_; }
   // As it was when the reader was made.
   const Progress& progress() const { return reader_.progress(); }
+  void require_inputs(Tick to) const { reader_.require_inputs(to); }
   // No entry before it is still to come.
   std::int64_t position() const { return position_; }
   // Nothing at the end. Throws RunError.
@@ -88,7 +89,10 @@ class Repeats {
 class InputReader {
  public:
   // Those for ticks [from, to) among all that is sealed now, which may reach past the run's end.
-  explicit InputReader(const RunFolder& folder, Tick from = 0, Tick to = kNoEnd);
+  explicit InputReader(const RunFolder& folder, Tick from = 0, Tick to = kNoEnd)
+      : InputReader(folder, from, to, to) {}
+  // For one who takes no tick for empty that progress() does not have sealed.
+  static InputReader as_far_as_known(const RunFolder& folder) { return {folder, 0, kNoEnd, 0}; }
 
   const Progress& progress() const { return passes_.front().log.progress(); }
   // Nothing at the end. Throws RunError.
@@ -120,6 +124,7 @@ class InputReader {
     std::size_t budgeted = 0;  // its values, if they count as such
   };
 
+  InputReader(const RunFolder& folder, Tick from, Tick to, Tick required);
   void read(Pass& pass);
   void read_left_out(Tick due);
 

@@ -29,6 +29,8 @@ class StreamReader {
   const Progress& progress() const { return progress_; }
   // Whether it now knows the ticks before `to` to be saved. If not, a new reader may know more.
   bool catch_up(Tick to);
+  // Throws RunError if inputs for ticks before `to` may have been accepted, and cannot be given.
+  void require_inputs(Tick to) const;
 
   using Handle = std::shared_ptr<RecordStream>;
   Handle open(RecordStream::Request request);

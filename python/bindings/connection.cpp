@@ -174,13 +174,24 @@ Tick supplied(const OpenConnection& link) {
   return least;
 }
 
-void catch_up(const OpenConnection& link) {
-  without_gil([connection = link.get()] { connection->catch_up(); });
+bool catch_up(const OpenConnection& link) {
+  return without_gil([connection = link.get()] { return connection->catch_up(); });
 }
 
 // Until then, asking for the progress or the time would wait with the GIL held.
 void await_first_word(const OpenConnection& link) {
   without_gil([connection = link.get()] { connection->progress(); });
+}
+
+// Whether the run's first word has come. It does not wait, and throws for nodes of another release.
+bool heard(const OpenConnection& link) {
+  bool known = false;
+  const auto look = [&](const ClusterView& view) {
+    known = view.known();
+    return view.ended();
+  };
+  link.get()->wait_until(look, 0);
+  return known;
 }
 
 std::optional<bool> wait_until_running(const OpenConnection& link, double timeout) {
@@ -244,6 +255,7 @@ void bind_connection(py::module_& module) {
              link.close();
            })
       .def("await_first_word", await_first_word)
+      .def("heard", heard)
       .def("certain",
            [](const OpenConnection& link) { return link.get()->wait_until(&ClusterView::certain, 0); })
       .def("progress", progress)

@@ -8,6 +8,7 @@
 #include "client/reports/fork_facts.h"
 #include "model/cells.h"
 #include "model/intervention.h"
+#include "model/sensor_reach.h"
 
 namespace myelin::python {
 namespace {
@@ -33,10 +34,11 @@ py::dict describe_module(const ModuleSpec& module) {
                   "populations"_a = describe_each(module.populations, describe));
 }
 
-py::dict describe_sensor(const Sensor& sensor) {
+py::dict describe_sensor(const Model& model, const Sensor& sensor) {
   return py::dict("name"_a = sensor.name, "module"_a = sensor.to.module, "channels"_a = sensor.channels,
                   "deadline"_a = sensor.deadline, "delay"_a = sensor.delay,
-                  "kind"_a = kSensorKinds.at(static_cast<std::size_t>(sensor.kind)));
+                  "kind"_a = kSensorKinds.at(static_cast<std::size_t>(sensor.kind)),
+                  "modules"_a = py::frozenset(py::cast(modules_reached(model, sensor))));
 }
 
 py::dict describe_actuator(const Actuator& actuator) {
@@ -74,7 +76,7 @@ py::dict describe_run(const RunFolder& folder) {
                   "paced"_a = folder.setup()->options.paced, "lockstep"_a = folder.setup()->options.lockstep,
                   "modules"_a = describe_each(model.modules, describe_module),
                   "projections"_a = describe_each(model.projections, describe_projection),
-                  "sensors"_a = describe_each(sensors, describe_sensor),
+                  "sensors"_a = describe_each(sensors, std::bind_front(describe_sensor, std::cref(model))),
                   "actuators"_a = describe_each(model.actuators, describe_actuator),
                   "probes"_a = describe_each(model.probes, std::bind_front(describe_probe, std::cref(model))),
                   "fork"_a = json_text(fork_facts(*folder.setup()), -1));

@@ -31,7 +31,7 @@ struct Columns {
   }
 
   py::array delays_in_ms() const {
-    if (steps == 1) return to_array(std::vector<std::uint8_t>(delay.begin(), delay.end()));
+    if (steps == 1) return to_array(std::vector<std::int32_t>(delay.begin(), delay.end()));
     std::vector<double> ms(delay.size());
     std::ranges::transform(delay, ms.begin(), [&](Step each) { return in_ms(each, steps); });
     return to_array(std::move(ms));

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._core import InputError
+from ._units import bare
 from .records import SensorInfo
 
 Sample = NDArray[np.float32]
@@ -57,7 +58,7 @@ def parameter(name: str, values: ArrayLike) -> NDArray[np.float64]:
 
 def spike_ticks(lists: Any) -> list[list[float]]:
     try:
-        return [[time(each) for each in ticks] for ticks in lists]
+        return [[time(each) for each in ticks] for ticks in bare(lists)]
     except TypeError as error:
         raise InputError(
             f"spike_ticks has a sequence of times, in whole numbers of steps, for each neuron: {error}"
@@ -79,15 +80,18 @@ def tick(value: Any) -> int:
     """The bindings would take True for 1, and cut a NumPy float's fraction off."""
     if isinstance(value, bool | np.bool_):
         raise TypeError(f"ticks are whole numbers, not {value}")
-    return operator.index(value)
+    ms = bare(value)
+    return int(ms) if ms is not value and np.ndim(ms) == 0 and ms % 1 == 0 else operator.index(ms)
 
 
 def time(value: Any) -> float:
     """In ticks, with a fraction for a step within one."""
+    value = bare(value)
     return float(value) if isinstance(value, float | np.floating) else tick(value)
 
 
 def _numbers(values: ArrayLike, what: str) -> NDArray[Any]:
+    values = bare(values)
     try:
         array = np.asarray(values)
     except (TypeError, ValueError, OverflowError) as error:

@@ -9,6 +9,7 @@ import sys
 import threading
 import warnings
 from collections.abc import Iterator
+from pathlib import Path
 
 from . import _core
 from ._core import InputError, RunError
@@ -16,6 +17,7 @@ from ._waiting import in_slices, in_thread
 from ._weak import WeakBag
 
 _PATIENCE_AFTER_FAILURE_S = 2.0
+_PATIENCE_IN_OUTAGE_S = 15
 
 
 class Links:
@@ -64,6 +66,14 @@ class Links:
         """One that knows all that happened before this call."""
         self._once_heard(self.newest()).catch_up()
         return self._once_heard(self.newest())
+
+    def answered(self) -> _core.Connection:
+        """The same, but it raises RunError rather than go by an old status."""
+        # In steps of a second, so that a pause of this process does not use the time up.
+        for _ in range(_PATIENCE_IN_OUTAGE_S):
+            if self._once_heard(self.newest()).catch_up():
+                return self._once_heard(self.newest())
+        raise RunError(f"cannot tell how far {self.folder.path()} has got: none of its nodes answers")
 
     def await_steps(self, but: _core.Connection | None = None) -> None:
         """Until they are saved. Raises RunError if one has lost a sample."""
@@ -125,6 +135,10 @@ _every: WeakBag[Links] = WeakBag()
 
 def open_links() -> list[Links]:
     return [each for each in _every.alive() if each.is_open()]
+
+
+def links_to(run: Path) -> list[Links]:
+    return [each for each in open_links() if each.folder.path() == run.resolve()]
 
 
 @contextlib.contextmanager

@@ -7,6 +7,7 @@ import re
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -66,17 +67,20 @@ class ModelFiles:
         for name in names:
             if (other := self._file.with_name(name)).resolve() in self._read:
                 raise InputError(f"saving as {self._file} would replace {other}, which this model reads")
-        if names:
-            with tempfile.TemporaryDirectory(prefix="model.partial-", dir=self._file.parent) as scratch:
-                for name in names:
-                    with Path(scratch, name).open("wb") as out:
-                        if name in self._lists:
-                            _write_list(out, self._lists[name]["connect"])
-                        else:
-                            self._write_arrays(out)
-                for name in names:
-                    Path(scratch, name).replace(self._file.with_name(name))
-        self._file.write_text("".join(self._texts), encoding="utf-8")
+        text = "".join(self._texts).encode()
+        if not names:
+            _write_in_place(self._file, text)
+            return
+        with tempfile.TemporaryDirectory(prefix="model.partial-", dir=self._file.parent) as scratch:
+            for name in names:
+                with Path(scratch, name).open("wb") as out:
+                    if name in self._lists:
+                        _write_list(out, self._lists[name]["connect"])
+                    else:
+                        self._write_arrays(out)
+            _write_in_place(self._file, text)
+            for name in names:
+                Path(scratch, name).replace(self._file.with_name(name))
 
     def traced(self, error: InputError) -> InputError:
         """The same refusal, with the script's call in place of a line that the user never wrote."""
@@ -168,3 +172,27 @@ def _write_list(out: BinaryIO, synapses: Synapses) -> None:
         starts = range(0, len(synapses), _ROWS_AT_ONCE)
         pieces = ([column[start : start + _ROWS_AT_ONCE] for column in columns] for start in starts)
         out.writelines(threads.map(_core.synapse_lines, pieces))
+
+
+def _write_in_place(file: Path, text: bytes) -> None:
+    """A rename would miss whoever has the file open. If this fails, the file is put back as it was."""
+    if file.exists() and not file.is_file():  # such as a pipe
+        file.write_bytes(text)
+        return
+    earlier = file.read_bytes() if file.exists() else None
+    try:
+        _overwrite(file, text)
+    except BaseException:
+        with suppress(OSError):  # it gets as far as the failed write did
+            if earlier is None:
+                file.resolve().unlink()
+            else:
+                _overwrite(file, earlier)
+        raise
+
+
+def _overwrite(file: Path, text: bytes) -> None:
+    """Truncates last, since a full disk might not give the room back."""
+    with open(os.open(file, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as out:
+        out.write(text)
+        out.truncate()

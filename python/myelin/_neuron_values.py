@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._core import InputError
+from ._units import bare
 
 _EXACT_INTEGERS = 2**53
 
@@ -37,6 +38,7 @@ def for_each_neuron(name: str, value: Any, size: int) -> Any:
     """`Values` for a sequence of numbers. Anything else is left for the loader to judge."""
     if isinstance(value, dict) and value.keys() == {"values"} and _is_sequence(value["values"]):
         value = value["values"]
+    value = bare(value)
     if not _is_sequence(value):
         return value
     if name == "spike_ticks":

@@ -19,7 +19,7 @@ from numpy.typing import ArrayLike, NDArray
 from . import _arrays, _core
 from ._core import InputError, RunError
 from ._lesions import Silence, lesions_of
-from ._links import Links, open_links
+from ._links import Links, links_to
 from ._waiting import in_slices, in_thread
 from ._weak import WeakBag
 from ._weights import SynapseKeys
@@ -129,15 +129,18 @@ class Connection:
 
     def tick(self) -> int:
         """The tick that the run's clock is in now. In lock-step, the first of the next step."""
+        return self._link_with_tick().tick()
+
+    def _link_with_tick(self) -> _core.Connection:
         by_itself = self.info.paced or self.stepped is not None
-        return (self._links.known() if by_itself else self._links.current()).tick()
+        return self._links.known() if by_itself else self._links.current()
 
     def saved(self) -> int:
-        """Every tick before this one is saved."""
+        """Every tick before this one is saved. Raises RunError in an outage of all nodes."""
         self._await_steps()
-        link = self._links.current()
+        link = self._links.answered()
         saved = _progress(link)["saved"]
-        # In an outage the last status may be older than what a reader has had.
+        # Without a leader the last status may be older than what a reader has had.
         return saved if link.ended() else max(saved, self._read.stop)
 
     def end(self) -> int:
@@ -155,7 +158,7 @@ class Connection:
 
     def time_until(self, tick: int) -> float | None:
         """Seconds until `tick` begins, negative after that. None unless the run is paced and running."""
-        return self._links.known().time_until(tick)
+        return self._links.known().time_until(_arrays.tick(tick))
 
     def ticks(self) -> Iterator[int]:
         """Each tick of a paced run as it begins, from now to the end. A slow caller catches up."""
@@ -201,12 +204,28 @@ class Connection:
         """Seconds that this sensor's offers have gone without one being accepted: 0 once the newest is."""
         return self._links.newest().unaccepted_for(sensor)
 
-    def set(self, group: Group, tick: float, *, neurons: ArrayLike | None = None, **params: Any) -> Receipt:
+    def set(
+        self,
+        group: Group | None = None,
+        tick: float | None = None,
+        more: Mapping[str, Any] | None = None,
+        /,
+        *,
+        neurons: ArrayLike | None = None,
+        **params: Any,
+    ) -> Receipt:
         """Changes parameters, variables or `spike_ticks`, from `tick` plus the module's delay on.
 
-        Each is a number, or has one for each neuron. `neurons` picks some by their indices in the group.
+        Each is a number, or has one for each neuron. `neurons` picks some by their indices in the group,
+        so a parameter of that name goes in the dictionary `more`.
         A fraction of `tick` names a step within it.
         """
+        # A cell may have parameters of these names, so they are the arguments only where those are missing.
+        group = params.pop("group", None) if group is None else group
+        tick = params.pop("tick", None) if tick is None else tick
+        if group is None or tick is None or not isinstance(more, Mapping | None):
+            raise InputError("set() takes a group, a tick, and then values by keyword or in a dictionary")
+        params = {**(more or {}), **params}
         spike_ticks = _arrays.spike_ticks(params.pop("spike_ticks", []))
         values = {name: _arrays.parameter(name, value) for name, value in params.items()}
         link = self._links.for_input()
@@ -302,8 +321,11 @@ class Connection:
 
     def actuator(self, name: str, start: int | None = None) -> Actuator:
         """Pairs of tick and values as they are computed, from now or from `start`: each once, in order."""
-        _check_ticks(start or 0, None)
-        source = self._links.past_resume().actuator(name, start)
+        if start is not None:
+            start, _ = _window(start, None)
+        from_next_step = start is None and self.info.lockstep
+        link = self._link_with_tick() if from_next_step else self._links.past_resume()
+        source = link.actuator(name, start)
         self._readers.add(source)
         return Actuator(source, name, self._links, owner=self)
 
@@ -352,11 +374,14 @@ class Connection:
         return Synapses(*columns)
 
     def inputs(self, start: int = 0, stop: int | None = None) -> Iterator[Input]:
-        """The samples that the input log holds now for those ticks, by tick, then sensor."""
-        return WholeOrError(self._inputs(_selection(None, start, stop, False)))
+        """The samples that the input log holds now for those ticks, by tick, then sensor.
 
-    def _inputs(self, ticks: _core.Selection) -> Iterator[Input]:
-        for index, tick, status, values in self._logged(ticks):
+        Without `stop` they end with the run. A stopped run may have later ones, which act after a resume.
+        """
+        return WholeOrError(self._inputs(_selection(None, start, stop, False), stop))
+
+    def _inputs(self, ticks: _core.Selection, stop: int | None) -> Iterator[Input]:
+        for index, tick, status, values in self._logged(ticks, stop):
             if index < len(self.info.sensors):
                 sensor = self.info.sensors[index]
                 yield Input(
@@ -365,10 +390,10 @@ class Connection:
 
     def interventions(self, start: int = 0, stop: int | None = None) -> Iterator[Intervention]:
         """The same for set(), set_projection() and silence(), in the order in which they act on a module."""
-        return WholeOrError(self._interventions(_selection(None, start, stop, False)))
+        return WholeOrError(self._interventions(_selection(None, start, stop, False), stop))
 
-    def _interventions(self, ticks: _core.Selection) -> Iterator[Intervention]:
-        for index, tick, status, packed in self._logged(ticks):
+    def _interventions(self, ticks: _core.Selection, stop: int | None) -> Iterator[Intervention]:
+        for index, tick, status, packed in self._logged(ticks, stop):
             if index >= len(self.info.sensors):
                 module, text = self._folder.describe_intervention(index, packed)
                 yield Intervention(self.info.modules[module].name, tick, status, text)
@@ -419,9 +444,11 @@ class Connection:
                 self._setup_written = written
         return self._folder
 
-    def _logged(self, ticks: _core.Selection) -> Iterator[tuple[int, int, Status, NDArray[np.float32]]]:
+    def _logged(
+        self, ticks: _core.Selection, stop: int | None = None
+    ) -> Iterator[tuple[int, int, Status, NDArray[np.float32]]]:
         reader = self._keep(lambda: _core.InputReader(self._present_folder(), ticks))
-        end = self.end()
+        end = self.end() if stop is None else _arrays.tick(stop)
         while rows := in_thread(reader.next):
             for index, tick, late, values in rows:
                 if tick >= end:
@@ -457,7 +484,7 @@ def connect(run: str | os.PathLike[str], *, without: str | Iterable[str] = ()) -
 
 def finish_supplied(run: Path) -> bool:
     """Lets a lock-step run save what it has been given. False if it then waits for more."""
-    own = [each for each in open_links() if each.folder.path() == run.resolve()]
+    own = links_to(run)
     with Connection(run) as watch:
         if not (watch.info.lockstep and watch.wait_until_running()):
             return True
@@ -469,6 +496,11 @@ def finish_supplied(run: Path) -> bool:
         while supplied < end and watch.saved() < supplied and not watch.ended():
             time.sleep(0.001)
         return supplied >= end or watch.ended()
+
+
+def has_heard(run: Connection) -> bool:
+    """Whether any node has answered yet. Raises RunError for nodes of another release."""
+    return run._links.newest().heard()
 
 
 def goes_on(run: Path) -> bool:
@@ -492,11 +524,13 @@ def _progress(link: _core.Connection) -> dict[str, int]:
     return link.progress() if link.certain() else in_thread(link.progress)
 
 
-def _check_ticks(start: int, stop: int | None) -> None:
+def _window(start: int, stop: int | None) -> tuple[int, int | None]:
+    start, stop = _arrays.tick(start), None if stop is None else _arrays.tick(stop)
     if start < 0:
         raise InputError(f"start is a tick from 0 up, not {start}")
     if stop is not None and stop < start:
         raise InputError(f"stop {stop} is before start {start}")
+    return start, stop
 
 
 def module_names(modules: Modules) -> list[str]:
@@ -510,5 +544,4 @@ def module_names(modules: Modules) -> list[str]:
 
 
 def _selection(modules: Modules, start: int, stop: int | None, follow: bool) -> _core.Selection:
-    _check_ticks(start, stop)
-    return _core.Selection(module_names(modules), start, stop, follow)
+    return _core.Selection(module_names(modules), *_window(start, stop), follow)

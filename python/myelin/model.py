@@ -15,6 +15,7 @@ from . import _core
 from ._core import InputError
 from ._model_files import ModelFiles, Table
 from ._neuron_values import for_each_neuron
+from ._units import bare
 from ._waiting import in_thread
 from .records import SensorKind
 from .rules import Number, Rule, Synapses
@@ -271,7 +272,8 @@ def _plain(value: Any) -> Any:
     if isinstance(value, Module | Population):
         return str(value)
     if isinstance(value, Synapses):
-        return Synapses(*map(np.array, (value.source, value.target, value.weight, value.delay)))
+        return Synapses(*map(np.array, map(bare, (value.source, value.target, value.weight, value.delay))))
+    value = bare(value)
     if hasattr(value, "__array__"):
         if np.ma.is_masked(value):
             raise InputError("a model takes numbers, not masked ones: use filled()")

@@ -163,7 +163,7 @@ def _layout(window: Window, counts: Ints, metadata: dict[str, Any]) -> pynwb.NWB
     for series in _sampled_series(window):
         file.add_acquisition(series)
     for sensor in info.sensors:
-        if window.takes(sensor.module):
+        if any(map(window.takes, sensor.modules)):
             file.add_stimulus(_sensor_series(window, sensor))
     return file
 

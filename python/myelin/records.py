@@ -1,7 +1,7 @@
 """What a run says about its model, and the pieces in which its record is read."""
 
 import json
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from datetime import datetime
 from typing import Any, Literal, NamedTuple
 
@@ -53,6 +53,8 @@ class SensorInfo:
     deadline: int
     delay: int
     kind: SensorKind
+    # `module`, and those whose learning it modulates.
+    modules: frozenset[int] = field(default=frozenset(), compare=False)
 
 
 @dataclass(frozen=True)
@@ -85,6 +87,7 @@ class ForkInfo:
     parent: str | None = None  # its folder at the time
     parent_id: str | None = None  # as in its run.json
     interventions_left_behind: int | None = None
+    later_seeds: str | None = None  # which it follows its parent in, such as "9 from tick 600"
 
     def annotations(self) -> dict[str, int | str]:
         """As exported files name them."""

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._core import InputError
+from ._units import bare
 
 Distribution = dict[str, Any]
 Number = float | Distribution
@@ -86,7 +87,11 @@ def from_file(path: str | os.PathLike[str]) -> Rule:
 
 
 def listed(source: ArrayLike, target: ArrayLike, weight: ArrayLike, delay: ArrayLike) -> Synapses:
-    """One synapse for each element. A single number stands for a whole column."""
+    """One synapse for each element. A single number stands for a whole column.
+
+    Sources of shape (n, 1) and targets of shape (1, m) span a grid.
+    """
+    source, target, weight, delay = map(bare, (source, target, weight, delay))
     try:
         given = [np.array(each, float) for each in (source, target, weight, delay)]
         columns = np.broadcast_arrays(*_as_columns(given))
@@ -100,6 +105,12 @@ def _as_columns(given: list[NDArray[np.float64]]) -> list[NDArray[np.float64]]:
     """NumPy would cross a column of shape (n, 1) with a flat one. Only sources and targets span a grid."""
     source, target = given[:2]
     if sum(side != 1 for side in np.broadcast(source, target).shape) > 1:
+        could_pair = source.size == target.size > 1 and all(each.squeeze().ndim <= 1 for each in given)
+        if could_pair and 1 in (source.ndim, target.ndim):
+            raise ValueError(
+                f"sources of shape {source.shape} and targets of shape {target.shape} may be pairs or a "
+                "grid. For pairs use ravel(), and for a grid give both two dimensions"
+            )
         return given
     flat = [each.squeeze() for each in given]
     return flat if all(each.ndim <= 1 for each in flat) else given

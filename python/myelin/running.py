@@ -1,6 +1,7 @@
 """Starts, stops and checks runs, through the `myelin` program that comes with the package."""
 
 import atexit
+import contextlib
 import json
 import os
 import re
@@ -16,7 +17,7 @@ import numpy as np
 
 from . import _core
 from ._core import InputError, RunError
-from ._links import close_all, open_links
+from ._links import close_all, links_to
 from .connection import Connection, finish_supplied, goes_on
 from .model import Group, Model, model_file
 
@@ -102,9 +103,8 @@ class Job:
     def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
         try:
             if error is not None:
-                for links in open_links():  # the stop would refuse the input that is on its way
-                    if links.folder.path() == self.path.resolve():
-                        links.flush_beside(error)
+                for links in links_to(self.path):  # the stop would refuse the input that is on its way
+                    links.flush_beside(error)
             elif self._owner == os.getpid() and not self._stop_failed and self._can_finish():
                 self.wait()
         except BaseException:
@@ -142,6 +142,7 @@ class Job:
             self._stopped = True
             self._process.terminate()
         self._reap(None)
+        _update_connections(self.path)
         if not self._reported and (shortfall := _STEPS_NOT_SAVED.search(self._last_words)):
             self._reported = self._stop_failed = True
             raise RunError(shortfall[0])
@@ -259,8 +260,17 @@ def stop(run: FilePath, *, without: Nodes = ()) -> None:
     command = _command(["stop", str(Path(run).absolute()), *_flags({"without": without})])
     result = subprocess.run(command, capture_output=True, text=True, errors="replace", check=False)
     _raise_for(result.returncode, result.stderr)
+    _update_connections(Path(run))
     if caveat := _STOPPED.split(_TOLD_STATUS.sub("", result.stderr))[-1].strip():
         warnings.warn(caveat, RuntimeWarning, stacklevel=2)
+
+
+def _update_connections(run: Path) -> None:
+    """After a stop. Those to a paced run would go on by their clocks until its next status."""
+    for links in links_to(run):
+        if links.folder.describe()["paced"]:
+            with contextlib.suppress(RunError):  # another thread may close it
+                links.newest().catch_up()
 
 
 def start_fork(run: FilePath, out: FilePath, at: int, ticks: int, **options: Unpack[ForkOptions]) -> Job:

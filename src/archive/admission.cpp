@@ -1,9 +1,27 @@
 #include "archive/admission.h"
 
 #include "consensus/kept_log.h"
+#include "control/stored_run.h"
 #include "store/layout.h"
+#include "store/node_files.h"
 
 namespace myelin::archive {
+namespace {
+
+// A stop on a single disk is at that log's commit mark, and would not count behind a later one.
+void move_end_to(Files& files, RunId run, LogIndex commit) {
+  std::optional<Outcome> stopped = if_readable([&] { return read_outcome(files, run); });
+  if (!stopped || !stopped->progress.over() || stopped->progress.entries >= commit) return;
+  auto setup = read_setup(files, run);
+  if (!setup) return;
+  const StoredRun adopted(std::make_shared<const Setup>(std::move(*setup)), {&files}, commit);
+  if (!adopted.progress().over() || adopted.progress().entries <= stopped->progress.entries) return;
+  stopped->progress = adopted.progress();
+  stopped->placement = adopted.placement();
+  write_outcome(files, run, *stopped);
+}
+
+}  // namespace
 
 Quorum quorum_of(const std::vector<Disk>& disks, const std::vector<std::string>& silent) {
   static const ReplicaState silence;
@@ -43,6 +61,7 @@ std::map<std::string, Admission> admissions(const std::vector<Disk>& disks,
 
 void admit(Files& files, RunId run, const Inventory& seen, const Admission& admission) {
   const auto [epoch, round, node, incarnation, end] = seen.replica.position;
+  if (seen.replica.over && admission.commit > seen.replica.entries) move_end_to(files, run, admission.commit);
   admit_log(files, layout::input_log(run), run, {{epoch, round, node, incarnation}, end}, admission.commit);
 }
 

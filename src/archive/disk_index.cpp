@@ -44,7 +44,11 @@ void DiskIndex::look(RunId run, std::function<void(const Inventory&)> then) {
   context_.on_disk([=](Files& files) { return take(files, run, asked); },
                    [this, run, asked, then = std::move(then)](Inventory inventory, const std::string& error) {
                      --looks_;
-                     if (!error.empty()) inventory.problems.push_back(error);
+                     if (!error.empty()) {
+                       inventory.problems.push_back(error);
+                       // It shows nothing of what the disk has, so it must not stand until the next patrol.
+                       settling_.try_emplace(run, context_.now + kListGap);
+                     }
                      if (!deleted(run) && (inventory.bytes > 0 || runs_.contains(run))) {
                        Entry& entry = runs_[run];
                        std::erase_if(entry.suspects, [&](const RepairUnit& unit) {

@@ -61,7 +61,7 @@ class DiskIndex {
 
   Nanos list_at_ = INT64_MIN;  // kNever while under way, as is patrol_at_
   std::set<RunId> expired_;
-  std::map<RunId, Nanos> settling_;  // other lanes may be writing these until then
+  std::map<RunId, Nanos> settling_;  // when to look again, after an error or other lanes' writes
   unsigned looks_ = 0;               // under way
 
   RunId patrolled_ = 0;

@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "consensus/kept_log.h"
 #include "control/founding/generation_files.h"
+#include "control/founding/lineage.h"
 #include "control/input_log/ledger.h"
 #include "control/stored_run.h"
 #include "protocol/list_file.h"
@@ -75,6 +76,7 @@ class DiskScan {
 
   // True if there were any.
   bool write_leftovers() {
+    if (setup_) mend_lineage(files_, *setup_);
     bool wrote = write_snapshots() || unmarked_end_.has_value();
     if (unmarked_end_) keep_commit_mark(files_, layout::input_log(run_), run_, *unmarked_end_);
     for (const auto& [stream, start] : leftovers_) {
@@ -365,7 +367,7 @@ Inventory measure(Files& files, RunId run) {
 
 Inventory complete_and_scan(Files& files, RunId run, const std::vector<RepairUnit>& suspects) {
   if_readable([&] {
-    bring_back_input_log(files, run);
+    bring_back_unreadable_log(files, layout::input_log(run), run);
     return true;
   });
   return write_and_scan(files, run, suspects, &DiskScan::write_leftovers);

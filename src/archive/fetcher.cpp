@@ -193,7 +193,8 @@ void Fetcher::take_files(Part& part) {
 
 void Fetcher::write(const RepairUnit& unit, std::function<void(Files&)> work) {
   // A later setup cuts the logs that the node has open.
-  const bool supersedes = unit.kind == RepairUnit::Kind::kSetup && seen_.setup >= 0;
+  const bool supersedes = unit.kind == RepairUnit::Kind::kSetup &&
+                          (seen_.setup >= 0 || seen_.bytes > 0 || !seen_.problems.empty());
   if (called_off()) return next();
   if (supersedes) hooks_.leave(run_);
   ++writes_;

@@ -366,6 +366,7 @@ Assessment assess(RunId run, const std::vector<Disk>& disks, const std::vector<s
   Assessment assessment = Assessor(run, disks, *newest, any_member_retired(disks, silent)).result;
   spare_other_generations(disks, silent, *newest, assessment);
   await_whole_log(silent, *newest, assessment);
+  if (quorum_of(disks, silent).rivals) assessment.orders.clear();  // only the operator chooses between them
   for (const auto& [name, admission] : admissions(disks, silent))
     assessment.orders[name].admission = admission;
   return assessment;

@@ -2,6 +2,7 @@
 
 #include "consensus/kept_log.h"
 #include "control/founding/generation_files.h"
+#include "control/founding/giving_up.h"
 #include "control/founding/lineage.h"
 #include "control/stored_run.h"
 #include "store/chunks.h"
@@ -106,25 +107,13 @@ void install_outcome(Files& files, RunId run, ByteView file) {
 void install_setup(Files& files, RunId run, ByteView file) {
   const Setup setup = read_setup_file(file);
   MYELIN_WELL_FORMED(setup.id == run);
-  const auto old = if_readable([&] { return read_setup(files, run); });
-  if (old && old->generation >= setup.generation) return extend_roster(files, run, msg::Roster::of(setup));
-  if (old) {
-    set_aside_what_was_given_up(files, *old, msg::Roster::of(setup));
-    files.remove(layout::outcome(run));  // it may count entries that the new log does not have
-    write_lineage(files, setup);
-  } else {
-    presume_foundings_missed(files, setup);
-  }
-  files.replace(layout::setup(run), file);
-}
-
-std::string aside(const std::string& path) { return path + ".unreadable"; }
-
-bool is_readable(Files& files, const std::string& path) {
-  return if_readable([&] {
-    files.read_if_there(path);
-    return true;
-  });
+  const Reading own([&] { return read_setup(files, run); });
+  const Setup* old = own.present();
+  if (old == nullptr) return replace_lost_setup(files, setup, file);
+  if (old->generation >= setup.generation) return extend_roster(files, run, msg::Roster::of(setup));
+  set_aside_what_was_given_up(files, *old, msg::Roster::of(setup));
+  files.remove(layout::outcome(run));  // it may count entries that the new log does not have
+  replace_setup(files, setup, file);
 }
 
 }  // namespace
@@ -222,17 +211,8 @@ void tidy(Files& files, RunId run, const Inventory& seen) {
     });
     if (const auto setup = read_setup(files, run)) cut_damaged_segments(files, *setup);
   }
-  const consensus::LogFile log(layout::input_log(run), run);
-  for (const std::string& path : {log.path(), log.kept_path()}) {
-    if (seen.input_log_unread && !is_readable(files, path)) files.rename(path, aside(path));
-  }
+  if (seen.input_log_unread) set_unreadable_log_aside(files, layout::input_log(run), run);
   if (seen.input_log_damaged) cut_damaged_log(files, layout::input_log(run), run);
-}
-
-void bring_back_input_log(Files& files, RunId run) {
-  const std::string path = consensus::LogFile(layout::input_log(run), run).path();
-  if (files.exists(aside(path)) && !files.exists(path) && is_readable(files, aside(path)))
-    files.rename(aside(path), path);
 }
 
 }  // namespace myelin::archive

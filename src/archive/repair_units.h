@@ -31,7 +31,5 @@ void install_chunks(Files& files, RunId run, const std::vector<RepairUnit>& chun
 // For a run that has two good copies by what was `seen` here. Drops the damaged units, cuts the damage out of
 // the logs, which no node may then have open, and sets aside those that could not be read then or now.
 void tidy(Files& files, RunId run, const Inventory& seen);
-// Undoes that for the input log if it can be read again, and the disk has no other of its own.
-void bring_back_input_log(Files& files, RunId run);
 
 }  // namespace myelin::archive

@@ -21,7 +21,14 @@ void Service::receive(Peer from, RunId run, ByteView bytes) {
 }
 
 void Service::add_peer(Machine peer) {
-  context_.peers.push_back(std::move(peer));
+  // It may have been added with the host of another machine, which has been corrected since.
+  const auto known = std::ranges::find(context_.peers, peer.name, &Machine::name);
+  if (known == context_.peers.end()) {
+    context_.peers.push_back(std::move(peer));
+  } else {
+    peer.retired = known->retired;
+    *known = std::move(peer);
+  }
   coordinator_.start_over();
 }
 

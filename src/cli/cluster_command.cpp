@@ -13,6 +13,7 @@
 #include "launch/interrupts.h"
 #include "launch/launch_order.h"
 #include "launch/remote_nodes.h"
+#include "launch/unlisted_nodes.h"
 
 namespace myelin {
 namespace {
@@ -24,6 +25,8 @@ void fail_for_nodes(const std::vector<std::string>& failures) {
 void up(const ClusterFile& cluster) {
   catch_interrupts();
   const std::vector<std::string> failures = start_nodes(cluster);
+  introduce_nodes(cluster);
+  retire_unlisted_nodes(cluster);
   offer_added_nodes(cluster);
   fail_for_nodes(failures);
 }
@@ -63,7 +66,7 @@ void add_drain(CLI::App& group) {
                    *undo ? undo_drain(cluster, *name) : drain_node(cluster, *name);
                  });
   command.add_option("NAME", *name, "The node")->type_name("")->required();
-  command.add_flag("--undo", *undo, "Put a drained node back into service, as a restart does");
+  command.add_flag("--undo", *undo, "Put a drained node back into service");
 }
 
 }  // namespace

@@ -36,6 +36,16 @@ Demand as_asked(Demand demand, const ClusterFile& cluster, const Model& model,
   return demand;
 }
 
+bool has_grown(const ClusterFile& cluster) {
+  try {
+    return std::ranges::any_of(read_cluster_file(cluster.file).nodes, [&](const NodeSpec& node) {
+      return std::ranges::count(cluster.nodes, node.name, &NodeSpec::name) == 0;
+    });
+  } catch (const InputError&) {
+    return false;  // the command goes on with what it has read
+  }
+}
+
 // Gives the others.
 std::vector<NodeSpec> keep_only(const std::vector<NodeId>& chosen, ClusterFile& cluster) {
   std::vector<NodeSpec> others;
@@ -59,11 +69,11 @@ void check_node_count(const ClusterFile& cluster, const MachineOptions& machines
                                machines.cluster.string(), cluster.nodes.size()));
 }
 
-ClusterShare::ClusterShare(const ClusterFile& cluster, const Setup& setup)
+ClusterShare::ClusterShare(const ClusterFile& cluster, const Setup& setup, const ClusterShare* earlier)
     : queue_(cluster.nodes, read_key(cluster.key_file), setup.id, setup.label) {
   std::vector<NodeId> all(cluster.nodes.size());
   std::iota(all.begin(), all.end(), 0);
-  queue_.enter(std::move(all));
+  queue_.enter(std::move(all), earlier != nullptr ? &earlier->queue_ : nullptr);
 }
 
 std::vector<NodeSpec> ClusterShare::answering(const ClusterFile& cluster,
@@ -83,7 +93,12 @@ Allotment ClusterShare::take(ClusterFile& cluster, const Model& model, const Cos
   const MachineOptions& machines = options.machines;
   Demand demand = as_asked(demand_of(costs, machines.copies), cluster, model, machines);
   const bool takes_all = cluster.exclusive && !machines.nodes;
+  std::uint32_t nodes_known = cluster.nodes.size();
   const auto choose = [&](std::vector<NodeState> states) {
+    if (options.wait && queue_.nodes_known() > nodes_known) {
+      nodes_known = queue_.nodes_known();
+      if (has_grown(cluster)) throw Outgrown();
+    }
     for (const NodeId node : demand.pinned) {
       if (states[node] == NodeState::kOutOfService)
         throw RunError(fmt::format("a module is pinned to {}, which is drained", cluster.nodes[node].name));
@@ -101,6 +116,11 @@ Allotment ClusterShare::take(ClusterFile& cluster, const Model& model, const Cos
     return choose_among(cluster.nodes, states, demand);
   };
   const NodeChoice choice = queue_.take(choose, options.wait);
+  // The survey is from before the wait, and busy nodes answer one with what they measured earlier still.
+  for (NodeId node = 0; const NodeState state : queue_.states()) {
+    if (options.wait && state == NodeState::kSilent) cluster.nodes[node].conditions = {};
+    ++node;
+  }
   return {takes_all ? 0 : static_cast<std::uint32_t>(choice.wanted), keep_only(choice.nodes, cluster)};
 }
 

@@ -14,13 +14,16 @@ void check_node_count(const ClusterFile& cluster, const MachineOptions& machines
 
 class ClusterShare {
  public:
-  // Takes a place in the queue. What it gets is held for as long as this lives.
-  ClusterShare(const ClusterFile& cluster, const Setup& setup);
+  // While it waited, `cluster up` has added nodes, which its cluster file now lists.
+  struct Outgrown : std::exception {};
+
+  // Takes a place in the queue, or that of `earlier`. What it gets is held for as long as this lives.
+  ClusterShare(const ClusterFile& cluster, const Setup& setup, const ClusterShare* earlier = nullptr);
 
   bool has_rivals() const { return std::ranges::count(queue_.states(), NodeState::kTaken) > 0; }
   // And are in service.
   std::vector<NodeSpec> answering(const ClusterFile& cluster, const LaunchOptions& options) const;
-  // Leaves only the run's nodes in `cluster`. Throws InputError and RunError.
+  // Leaves only the run's nodes in `cluster`. Throws InputError, RunError and Outgrown.
   Allotment take(ClusterFile& cluster, const Model& model, const Costs& costs, const LaunchOptions& options);
 
  private:

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "archive/admission.h"
 #include "base/errors.h"
 #include "cli/own_files.h"
 #include "cli/run_id.h"
@@ -13,6 +14,8 @@
 #include "client/cluster/key_file.h"
 #include "client/folder/run_folder.h"
 #include "client/folder/run_hints.h"
+#include "launch/unlisted_nodes.h"
+#include "protocol/roster.h"
 
 namespace myelin {
 namespace {
@@ -46,21 +49,42 @@ void require_two_machines(const ArchiveSurvey& survey, std::size_t machines, con
                              silent.empty() ? "" : "; not answering: ", fmt::join(silent, ", ")));
 }
 
-void check_deletable(const DeleteArguments& arguments, ArchiveSurvey& survey, RunId run) {
-  require_two_machines(survey, survey.machines_answering(), "nothing was deleted");
-  if (archive::assess(run, survey.disks(run, false)).unfinished || survey.is_live(run))
-    refuse_in_progress(arguments);
+// It takes two nodes to go on with a run, or to keep a halted one. Former members may vouch for an earlier
+// end, so the run's folder must bear them out.
+void require_known_end(const DeleteArguments& arguments, const std::vector<archive::Disk>& disks,
+                       const std::vector<std::string>& silent, const std::optional<RunHints>& folder) {
+  if (silent.size() < 2) return;
+  if (const Quorum found = archive::quorum_of(disks, silent);
+      found.doubt.empty() && folder && folder->generation <= found.generation && folder->saved <= found.saved)
+    return;
+  throw RunError(
+      fmt::format("nothing was deleted: {} may be in progress, since there is no answer from {}. Bring them "
+                  "back, or if they "
+                  "are gone for good, take them out of the cluster file and give that to `myelin cluster up`",
+                  arguments.run, fmt::join(silent, ", ")));
 }
 
-void delete_from_cluster(const DeleteArguments& arguments, const std::vector<NodeSpec>& nodes,
-                         const Bytes& key, RunId run) {
+void check_deletable(const DeleteArguments& arguments, ArchiveSurvey& survey, RunId run,
+                     const std::optional<RunHints>& folder) {
+  survey.pass_over_missed_end(run);
+  require_two_machines(survey, survey.machines_answering(), "nothing was deleted");
+  if (survey.is_live(run)) refuse_in_progress(arguments);
+  const std::vector<archive::Disk> disks = survey.disks(run, true);
+  if (archive::assess(run, disks).unfinished || survey.is_live(run)) refuse_in_progress(arguments);
+  if (!survey.knows_deleted(run)) require_known_end(arguments, disks, survey.silent(), folder);
+}
+
+void delete_from_cluster(const DeleteArguments& arguments, std::vector<NodeSpec> nodes, const Bytes& key,
+                         RunId run, const std::optional<RunHints>& folder = {}) {
+  // The deletion spreads to them, so they have a say.
+  take_in(nodes, unlisted_nodes(nodes, key));
   if (!arguments.yes) {
     ArchiveSurvey before(nodes, key);
-    check_deletable(arguments, before, run);
+    check_deletable(arguments, before, run, folder);
     confirm(arguments, " and its record on every node");
   }
   ArchiveSurvey survey(nodes, key);
-  check_deletable(arguments, survey, run);
+  check_deletable(arguments, survey, run, folder);
   require_two_machines(survey, survey.erase(run), "give the command again once they can");
   if (const auto silent = survey.silent(); !silent.empty())
     fmt::print(stderr, "to be removed once they are back from: {}\n", fmt::join(silent, ", "));
@@ -103,7 +127,7 @@ void delete_by_folder(const DeleteArguments& arguments) {
     const RunClaim claim(folder.path());
     if (!folder.manifest().local) {
       check_reaches_the_record(folder);
-      delete_from_cluster(arguments, setup.nodes, read_key(folder.key_file()), setup.id);
+      delete_from_cluster(arguments, setup.nodes, read_key(folder.key_file()), setup.id, hints_of(folder));
     } else {
       if (folder.any_node_running()) refuse_in_progress(arguments);
       confirm(arguments, " and its record");

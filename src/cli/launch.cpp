@@ -161,7 +161,15 @@ std::unique_ptr<ClusterShare> plan_on_cluster(Setup& setup, ClusterFile& cluster
   if (is_fork) drop_pins_outside(share->answering(cluster, options), setup.model);
   const Costs costs = measure_model(setup.model, cluster);
   if (options.wait && share->has_rivals()) try_all_nodes(costs);
-  setup.allotment = share->take(cluster, setup.model, costs, options);
+  for (;;) {
+    try {
+      setup.allotment = share->take(cluster, setup.model, costs, options);
+      break;
+    } catch (const ClusterShare::Outgrown&) {
+      cluster = choose_nodes(options.machines);
+      share = std::make_unique<ClusterShare>(cluster, setup, share.get());
+    }
+  }
   std::vector<NodeSpec> spares;
   if (is_fork) {
     spares = keep_answering_nodes(cluster, options.without);

@@ -8,6 +8,7 @@
 #include <iostream>
 
 #include "base/errors.h"
+#include "base/printable.h"
 #include "cli/cluster_command.h"
 #include "cli/delete_command.h"
 #include "cli/demo_command.h"
@@ -17,6 +18,7 @@
 #include "cli/gather_command.h"
 #include "cli/import_command.h"
 #include "cli/node_commands.h"
+#include "cli/reclaim_command.h"
 #include "cli/report_command.h"
 #include "cli/rover_command.h"
 #include "cli/run_commands.h"
@@ -32,7 +34,7 @@ constexpr int kFailed = 1;
 constexpr int kBadInput = 2;
 
 int complain(const std::string& message, int status) {
-  std::cerr << "myelin: " + message + "\n";
+  std::cerr << "myelin: " + myelin::printable_lines(message) + "\n";
   return status;
 }
 
@@ -67,11 +69,11 @@ int main(int argc, char** argv) {
   app.add_flag_callback("--tell-status", tell_status_at_exit)->trigger_on_parse()->group("");
   app.require_subcommand(0, 1);
   for (const auto add :
-       {add_demo_command,    add_check_command,  add_run_command,    add_replay_command, add_resume_command,
-        add_fork_command,    add_stop_command,   add_status_command, add_export_command, add_digest_command,
-        add_verify_command,  add_report_command, add_view_command,   add_gather_command, add_delete_command,
-        add_cluster_command, add_node_command,   add_keygen_command, add_import_command, add_rover_command,
-        add_feeder_command}) {
+       {add_demo_command,    add_check_command,   add_run_command,    add_replay_command, add_resume_command,
+        add_fork_command,    add_stop_command,    add_status_command, add_export_command, add_digest_command,
+        add_verify_command,  add_report_command,  add_view_command,   add_gather_command, add_delete_command,
+        add_reclaim_command, add_cluster_command, add_node_command,   add_keygen_command, add_import_command,
+        add_rover_command,   add_feeder_command}) {
     add(app);
   }
 

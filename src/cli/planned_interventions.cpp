@@ -4,7 +4,6 @@
 
 #include "cli/number_option.h"
 #include "client/interventions.h"
-#include "model/whole_ticks.h"
 
 namespace myelin {
 namespace {
@@ -75,7 +74,7 @@ std::vector<entry::Seal> PlannedInterventions::seals(const Model& model, Tick at
   std::vector<entry::Seal> seals;
   const auto add = [&](Tick tick, Intervention intervention) {
     if (const std::string fault = fault_in(intervention, model); !fault.empty()) throw InputError(fault);
-    snap_times(intervention.values);
+    snap_times(intervention, model);
     const std::uint32_t sensor = interventions_of(model, intervention.group.module);
     seals.push_back({sensor, at, at, {{tick, pack_intervention(intervention, seals.size())}}});
   };

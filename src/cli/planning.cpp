@@ -26,6 +26,12 @@ std::string cluster_shortage(const Model& model, const Splitting& splitting,
   const std::vector<double> bytes = node_bytes(model, splitting.costs, splitting.plan, nodes.size(), copies);
   for (NodeId node = 0; node < nodes.size(); ++node) {
     if (nodes[node].memory == 0 || bytes[node] <= nodes[node].memory) continue;
+    if (model_bytes(model) > nodes[node].memory) {
+      return fmt::format(
+          "every node needs about {:.1f} GB of memory for the model's arrays and stimuli, and {} has {:.1f} "
+          "GB: use a cluster file without it",
+          model_bytes(model) / 1e9, nodes[node].name, nodes[node].memory / 1e9);
+    }
     return fmt::format(
         "node {} would need about {:.1f} GB of memory, and has {:.1f} GB: use more nodes, or --split",
         nodes[node].name, bytes[node] / 1e9, nodes[node].memory / 1e9);

@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/printable.h"
 #include "cli/reading_options.h"
 #include "client/reports/run_report.h"
 
@@ -35,7 +36,7 @@ void add_report_command(CLI::App& app) {
     const nlohmann::ordered_json report = run_report(run);
     if (*as_json) return print_json(report);
     for (const auto& [name, figure] : report.items())
-      fmt::print("{:<{}}{}\n", name, kNameWidth, readable(figure));
+      fmt::print("{:<{}}{}\n", printable(name), kNameWidth, printable_lines(readable(figure)));
   };
   add_reading_command(app, "report", "Print a run's counts and timing", print)
       .add_flag("--json", *as_json, "As one JSON object");

@@ -156,7 +156,7 @@ void resume(Arguments& arguments) {
   const Tick end = ticks ? end_after(setup.options.first_tick, *ticks)
                          : std::stoll(folder.manifest().options.at(kEndOption));
   folder.mend_setups();
-  bool at_end = false;
+  bool at_end = hints_of(folder).saved == end;
   // A cluster's nodes may not answer for the run until they are told to open it.
   if (folder.manifest().local) {
     const Progress progress = Connection(folder).progress();
@@ -169,9 +169,11 @@ void resume(Arguments& arguments) {
     if (at_end && std::ranges::all_of(run_status(folder)["short_of_copies"], unread)) {
       complete_run_log(folder);
       const RunClaim claim(folder.path());
-      repair_local_run(folder, true);
-      std::cerr << summary(progress, setup) << '\n';
-      return;
+      // Otherwise it takes the nodes, and perhaps recomputing.
+      if (repair_local_run(folder, true)) {
+        std::cerr << summary(progress, setup) << '\n';
+        return;
+      }
     }
   }
   if (!at_end && !folder.manifest().source.empty() && !setup.model.sensors.empty()) {
@@ -185,6 +187,7 @@ void resume(Arguments& arguments) {
   std::unique_ptr<NodeQueue> held;
   if (!folder.manifest().local) {
     tell_of_missed_ends(setup.nodes, read_key(folder.key_file()));
+    meet_named_nodes(folder, arguments.options.without);
     held = take_nodes_to_resume(folder, arguments.options.without, arguments.options.wait);
   }
   fit_to_nodes(folder, arguments.options.without, end);

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/errors.h"
+#include "base/printable.h"
 #include "cli/reading_options.h"
 #include "client/reports/run_status.h"
 
@@ -16,7 +17,7 @@ using Json = nlohmann::ordered_json;
 std::string text(const Json& value) {
   if (value.is_null()) return "-";
   if (value.is_array()) return fmt::format("{}", fmt::join(value.get<std::vector<std::string>>(), " "));
-  return value.is_string() ? value.get<std::string>() : value.dump();
+  return printable_lines(value.is_string() ? value.get<std::string>() : value.dump());
 }
 
 void print_nodes(const Json& nodes) {

@@ -33,8 +33,8 @@ struct Row {
   }
 };
 
-Row examine(ArchiveSurvey& survey, RunId run, bool afresh) {
-  const std::vector<archive::Disk> disks = survey.disks(run, afresh);
+Row examine(ArchiveSurvey& survey, RunId run) {
+  const std::vector<archive::Disk> disks = survey.disks(run, true);
   Row row{.run = run, .live = survey.is_live(run), .assessment = archive::assess(run, disks)};
   for (const archive::Disk& disk : disks) row.bytes += disk.inventory.bytes;
   if (const archive::Inventory* newest = archive::newest_of(disks)) {
@@ -72,9 +72,7 @@ std::vector<Row> all_rows(const ClusterFile& cluster, ArchiveSurvey& survey) {
       occupants_of(cluster, NodePoller(answering, read_key(cluster.key_file)).ask_all());
   std::vector<Row> rows;
   for (const RunId run : survey.runs()) {
-    Row& row = rows.emplace_back(examine(survey, run, false));
-    // A copy may have been made since its node last looked.
-    if (!row.keeps_cluster() && row.assessment.copies < 2) row = examine(survey, run, true);
+    Row& row = rows.emplace_back(examine(survey, run));
     if (const auto occupant = occupants.extract(run))
       std::tie(row.label, row.nodes, row.standing) =
           std::tie(occupant.mapped().label, occupant.mapped().nodes, occupant.mapped().standing);

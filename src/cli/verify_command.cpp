@@ -7,14 +7,13 @@
 #include <future>
 
 #include "base/errors.h"
+#include "base/printable.h"
 #include "cli/reading_options.h"
 #include "client/folder/stalled_disks.h"
 #include "client/folder/steady_look.h"
 #include "client/folder/stored_disks.h"
-#include "client/reading/certain_progress.h"
 #include "client/reading/record_stream.h"
-#include "client/repair/given_up.h"
-#include "client/repair/record_check.h"
+#include "client/repair/run_check.h"
 #include "engine/engine.h"
 #include "launch/gathered_run.h"
 #include "launch/life_cycle.h"
@@ -77,37 +76,27 @@ Problems rebuild_all(const RunFolder& folder) {
   return run_side_by_side(checks);
 }
 
-// A run whose end is in doubt is checked as far as it is known.
-RecordCheck check_through_nodes(const RunFolder& folder, std::vector<std::string>& given_up) {
-  Session session(folder, Session::Nodes::kOfTheFolder);
-  session.change([](Client& client) { client.cluster().survey(true); });
-  await_certainty(session, RunClaim::stands(folder.path()));
-  session.wait([](Client& client) { return client.cluster().surveyed(); }, 2 * kSecond);
-  const std::string doubt = session.change([&](Client& client) {
-    client.cluster().survey(false);
-    given_up = describe_given_up(client.cluster());
-    return client.cluster().certain() ? "" : client.cluster().doubt();
-  });
-  RecordCheck check = check_record(*folder.setup(), session, kNever, printing_meter("checking"));
-  if (!doubt.empty()) check.problems.push_back(doubt);
-  return check;
+RecordCheck check_through_nodes(const RunFolder& folder) {
+  return check_run(folder, kNever, printing_meter("checking"));
 }
 
 // Until the disks answer again, or the repair has done without them.
-RecordCheck check_past_stalls(const RunFolder& folder, std::vector<std::string>& given_up) {
-  RecordCheck check = check_through_nodes(folder, given_up);
+RecordCheck check_past_stalls(const RunFolder& folder) {
+  RecordCheck check = check_through_nodes(folder);
   if (!check.worth_awaiting.empty()) fmt::print(stderr, "{}\n", waiting_for_disks(check.worth_awaiting));
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(60);
   while (!check.worth_awaiting.empty() && std::chrono::steady_clock::now() < deadline)
-    check = check_through_nodes(folder, given_up);
+    check = check_through_nodes(folder);
   return check;
 }
 
-// Two members share a zone, while a sound node of the run is in one that has none.
+// A member is retired, or two share a zone, while a sound node of the run is in one that has none.
 bool seat_is_due(const FailureDomains& domains, const ClusterView& cluster) {
-  const auto& members = cluster.members();
+  std::vector<NodeId> members = cluster.members();
+  const bool is_vacant =
+      std::erase_if(members, [&](NodeId node) { return cluster.specs()[node].retired; }) > 0;
   const auto shares_a_zone = [&](NodeId member) { return domains.lost_with(member, members) > 1; };
-  if (std::ranges::none_of(members, shares_a_zone)) return false;
+  if (!is_vacant && std::ranges::none_of(members, shares_a_zone)) return false;
   for (NodeId node = 0; node < cluster.nodes().size(); ++node) {
     const NodeView& view = cluster.nodes()[node];
     if (view.reachable && view.status &&
@@ -137,7 +126,7 @@ bool restore_seats(const RunFolder& folder) {
 }
 
 void fail_with(const Problems& problems) {
-  for (const std::string& problem : problems) fmt::print("{}\n", problem);
+  for (const std::string& problem : problems) fmt::print("{}\n", printable_lines(problem));
   std::fflush(stdout);
   if (const std::size_t count = problems.size(); count > 0) {
     throw RunError(fmt::format("found {} problem{}", count, count == 1 ? "" : "s"));
@@ -158,7 +147,6 @@ void verify_gathered(const RunFolder& folder, bool rebuild) {
 
 struct Verdict {
   RecordCheck check;
-  std::vector<std::string> given_up;
   Problems problems;
 };
 
@@ -172,13 +160,12 @@ Verdict examine(const RunFolder& folder, bool rebuild) {
         fmt::format("the run has numerics version {}, and this release can rebuild only those up to {}",
                     setup.numerics, kNumericsVersion));
   }
-  std::vector<std::string> given_up;
-  RecordCheck check = check_past_stalls(folder, given_up);
+  RecordCheck check = check_past_stalls(folder);
   // Nodes store a run's end a moment after its command has heard of it, and the repair takes a few rounds.
   for (int seconds = check.progress.over() ? 15 : 2; seconds > 0 && check.intact() && !check.exposure.empty();
        --seconds) {
     std::this_thread::sleep_for(std::chrono::seconds(1));
-    check = check_through_nodes(folder, given_up);
+    check = check_through_nodes(folder);
   }
   Problems problems = folder.damaged_setups();
   for (const auto& [stream, from, to, copies, reason] : check.shortages)
@@ -189,17 +176,17 @@ Verdict examine(const RunFolder& folder, bool rebuild) {
     if (!risk.lasting && risk.text != check.exposure) problems.push_back(risk.text);
   }
   if (rebuild && check.from_disks) std::ranges::move(rebuild_all(folder), std::back_inserter(problems));
-  return {std::move(check), std::move(given_up), std::move(problems)};
+  return {std::move(check), std::move(problems)};
 }
 
 void verify(const RunFolder& folder, bool rebuild) {
   if (folder.gathered()) return verify_gathered(folder, rebuild);
-  const auto [check, given_up, problems] = steady_look(
+  const auto [check, problems] = steady_look(
       folder, [&](const RunFolder& present) { return examine(present, rebuild); },
       [](const Verdict& verdict) {
         return verdict.problems.empty() && verdict.check.lost_snapshots.empty();
       });
-  for (const std::string& line : given_up) fmt::print(stderr, "{}\n", line);
+  for (const std::string& line : check.given_up) fmt::print(stderr, "{}\n", line);
   if (!check.lost_snapshots.empty()) {
     fmt::print(stderr, "no copy is left of the snapshots at these ticks, so forks recompute them: {}\n",
                fmt::join(check.lost_snapshots, ", "));

@@ -41,7 +41,7 @@ void add_view_command(CLI::App& app) {
   add_reading_command(app, "view", "Show a live or finished run in the browser, and serve its metrics",
                       [listen](const RunFolder& run) { view(run, *listen); })
       .add_option("--listen", *listen,
-                  "Whoever reaches it can read the run (default: a free port of 127.0.0.1)")
+                  "Whoever reaches it can read /metrics (default: a free port of 127.0.0.1)")
       ->type_name("[HOST:]PORT");
 }
 

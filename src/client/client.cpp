@@ -6,6 +6,17 @@
 #include "base/errors.h"
 
 namespace myelin {
+namespace {
+
+Tick first_wanted(std::span<const std::shared_ptr<ActuatorStream>> streams, FeedId feed) {
+  Tick first = kNoEnd;
+  for (const auto& stream : streams) {
+    if (stream->feed() == feed) first = std::min(first, stream->wanted());
+  }
+  return first;
+}
+
+}  // namespace
 
 Client::Client(Host& host, std::shared_ptr<const Setup> setup)
     : host_(&host),
@@ -34,7 +45,7 @@ void Client::offer_live(std::uint32_t index, msg::Offer offer, SensorSender::Don
   const bool in_time = cluster_.time(out.now) && !cluster_.ended() &&
                        offer.sample.tick + setup_->model.sensors[index].deadline > cluster_.tick(out.now);
   in_time ? sensor(index).offer_at_once(std::move(offer), std::move(done), out)
-          : sensor(index).offer(std::move(offer), std::move(done));
+          : sensor(index).offer_overdue(std::move(offer), std::move(done), out.now);
 }
 
 void Client::miss_leader() {
@@ -133,7 +144,7 @@ Nanos Client::poll() {
     if (std::ranges::count(kept, actuator->feed(), &ActuatorStream::feed) == 0) actuator->cancel(out);
   }
   actuators_.erase(dropped.begin(), dropped.end());
-  for (const auto& actuator : actuators_) actuator->poll(out);
+  for (const auto& actuator : actuators_) actuator->poll(out, first_wanted(actuators_, actuator->feed()));
   std::erase_if(streams_, [](const auto& entry) { return entry.second.use_count() == 1; });
   for (const auto& [id, stream] : streams_) stream->poll(out);
   return out.wake;

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "client/cluster/unheard_leader.h"
 #include "protocol/large_messages.h"
 #include "protocol/list_file.h"
 
@@ -146,7 +147,9 @@ void Commands::send_restoring(Outbox& out) {
     std::ranges::transform(holders, std::back_inserter(nodes), &Holder::node);
   std::ranges::sort(nodes);
   nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
-  out.send(nodes, *restoring_);
+  msg::Restoring restoring = *restoring_;
+  for (NodeId& node : std::views::values(restoring.stored)) node = cluster_.in_run(node);
+  out.send(nodes, std::move(restoring));
 }
 
 void Commands::poll(Outbox& out) {
@@ -163,12 +166,20 @@ void Commands::poll(Outbox& out) {
   if (resume_ || open_) {
     std::vector<NodeId> everyone(setup_.own_nodes());
     std::iota(everyone.begin(), everyone.end(), 0);
+    // One that has joined since may lead.
+    std::ranges::copy_if(cluster_.members(), std::back_inserter(everyone),
+                         [&](NodeId member) { return member >= setup_.own_nodes(); });
     if (resume_) out.send(everyone, *resume_);
     // Finds the nodes that have begun to listen.
     std::erase_if(everyone, [&](NodeId node) { return cluster_.nodes()[node].reachable; });
     cluster_.ask(everyone, out);
   }
-  if (stopping_) out.send(cluster_.members(), msg::Stop{cluster_.progress().clock});
+  if (!stopping_) return;
+  out.send(cluster_.members(), msg::Stop{cluster_.progress().clock});
+  // Only the leader can end the run, and tell how that went.
+  const NodeId leader = unheard_leader(cluster_, out.now);
+  if (leader != kNoNode && !may_await_third_member(cluster_, out.now))
+    out.send(cluster_.members(), msg::HandOver{cluster_.in_run(leader)});
 }
 
 }  // namespace myelin

@@ -10,6 +10,7 @@
 #include "base/default_float_mode.h"
 #include "base/errors.h"
 #include "client/actuators/actuator_lookup.h"
+#include "client/cluster/unheard_leader.h"
 #include "client/inputs/newest_sample.h"
 #include "client/inputs/refusal_watch.h"
 #include "client/names.h"
@@ -19,7 +20,6 @@
 #include "client/steps/last_step.h"
 #include "client/steps/steps.h"
 #include "model/limits.h"
-#include "model/whole_ticks.h"
 #include "protocol/sample_check.h"
 
 namespace myelin {
@@ -83,6 +83,16 @@ std::optional<Lane> lane_of(const Setup& setup, const Sensor& sensor) {
   return std::nullopt;
 }
 
+// The session owns it.
+NewestSample* add_newest_sample(Session& session, const Setup& setup, std::uint32_t sensor,
+                                const std::shared_ptr<RefusalWatch>& refusals) {
+  const auto newest =
+      std::make_shared<NewestSample>(sensor, [refusals, name = setup.model.sensors[sensor].name](
+                                                 const auto& answer) { refusals->note(name, answer); });
+  session.after_events([newest](Client& client, Nanos now) { return newest->poll(client, now); });
+  return newest.get();
+}
+
 std::uint64_t next_stamp() {
   static std::mutex mutex;
   static pid_t sender = 0;  // a forked process is another
@@ -122,7 +132,15 @@ std::optional<Receipt::Outcome> Receipt::result(Nanos timeout) const {
   }
 }
 
-std::optional<ActuatorValue> ActuatorReader::next(Nanos timeout) { return session_->take(*stream_, timeout); }
+std::optional<ActuatorValue> ActuatorReader::next(Nanos timeout) {
+  const auto has_next = [&](Client& client) {
+    if (stream_->ready() || stream_->finished()) return true;
+    lookup_->check_can_come(client.cluster(), stream_->wanted());
+    return false;
+  };
+  session_->wait(has_next, timeout);
+  return session_->change([&](Client&) { return stream_->take(); });
+}
 
 bool ActuatorReader::finished() const {
   return session_->look([&](Client&, Nanos) { return stream_->finished(); });
@@ -173,6 +191,7 @@ void Connection::flush(const std::function<void()>& pause) {
   if (const auto tick =
           session_->look([&](Client&, Nanos) { return steps_ ? steps_->unlogged_from() : std::nullopt; }))
     warn_(fmt::format("a step has not returned, and the input log may lack it from tick {} on", *tick));
+  if (const std::string shortfall = unsaved_steps(); !shortfall.empty()) warn_(shortfall);
   session_->look([&](Client&, Nanos) {
     if (steps_ == nullptr) return;
     steps_->report_loss();
@@ -215,7 +234,8 @@ Progress Connection::certain_progress() {
 Tick Connection::tick() {
   return once_known(*session_, [&](const ClusterView& cluster, Nanos now) {
     if (!setup().options.lockstep) return cluster.tick(now);
-    return steps_ ? steps_->next() : Steps::first_open_tick(setup(), cluster);
+    return steps_ ? steps_->next()
+                  : std::max(Steps::first_open_tick(setup(), cluster), cluster.inherited_ticks());
   });
 }
 
@@ -224,14 +244,21 @@ bool Connection::ended() {
 }
 
 bool Connection::goes_on() {
-  return once_known(*session_,
-                    [](const ClusterView& cluster, Nanos) { return !cluster.ended() && cluster.clocked(); });
+  return once_known(*session_, [](const ClusterView& cluster, Nanos now) {
+    return !cluster.ended() && is_clocked(cluster, now);
+  });
 }
 
-void Connection::catch_up() {
+bool Connection::catch_up() {
   const Nanos asked = session_->look([](Client&, Nanos now) { return now; });
   session_->change([](Client& client) { client.cluster().refresh_all(); });
-  wait_until([&](const ClusterView& cluster) { return cluster.current_as_of(asked); }, kSecond);
+  bool answered = false;
+  const auto current = [&](const ClusterView& cluster) {
+    answered = cluster.ended() || cluster.answered_since(asked);
+    return answered && cluster.current_as_of(asked);
+  };
+  wait_until(current, kSecond);
+  return answered;
 }
 
 bool Connection::outdated() {
@@ -240,6 +267,15 @@ bool Connection::outdated() {
 }
 
 void Connection::go_on_from(Connection& outdated) {
+  for (std::uint32_t sensor = 0; sensor < newest_.size(); ++sensor) {
+    const Nanos unaccepted = outdated.unaccepted_for(setup().model.sensors[sensor].name);
+    if (unaccepted == 0) continue;
+    Session& session = *session_of(sensor);
+    session.look([&](Client&, Nanos now) {
+      newest_[sensor] = add_newest_sample(session, setup(), sensor, refusals_);
+      newest_[sensor]->set_unaccepted_since(now - unaccepted);
+    });
+  }
   const Steps* earlier = outdated.session_->look([&](Client&, Nanos) { return outdated.steps_; });
   last_step_ = outdated.last_step_;
   if (earlier == nullptr) return;
@@ -263,8 +299,9 @@ bool Connection::wait_until_running(Nanos timeout) {
   bool running = false;
   const auto settled = [&](Client& client) {
     const ClusterView& cluster = client.cluster();
+    const Nanos heard = cluster.last_contact();
     running = cluster.known() && !cluster.ended() && cluster.progress().phase == Phase::kRunning &&
-              cluster.clocked() && (!setup().options.paced || cluster.time(0));
+              is_clocked(cluster, heard) && (!setup().options.paced || cluster.time(0));
     return running || cluster.ended();
   };
   session_->wait(settled, timeout);
@@ -291,12 +328,7 @@ void Connection::offer(const std::string& sensor, std::vector<float> values) {
   give_warnings();
   Session& session = *session_of(index);
   session.change([&](Client&) {
-    if (newest_[index] == nullptr) {
-      const auto newest = std::make_shared<NewestSample>(
-          index, [refusals = refusals_, sensor](const auto& answer) { refusals->note(sensor, answer); });
-      session.after_events([newest](Client& client, Nanos now) { return newest->poll(client, now); });
-      newest_[index] = newest.get();
-    }
+    if (newest_[index] == nullptr) newest_[index] = add_newest_sample(session, setup(), index, refusals_);
     session.look([&](Client& client, Nanos now) { newest_[index]->replace(std::move(values), client, now); });
   });
 }
@@ -316,7 +348,7 @@ Receipt Connection::intervene(Tick tick, Intervention intervention) {
   const DefaultFloatMode mode;
   if (const std::string fault = fault_in(intervention, setup().model); !fault.empty())
     throw InputError(fault);
-  snap_times(intervention.values);
+  snap_times(intervention, setup().model);
   const std::uint32_t sensor = interventions_of(setup().model, intervention.group.module);
   std::vector<float> packed = pack_intervention(intervention, next_stamp());
   check_sample(setup(), sensor, tick, packed);
@@ -478,16 +510,25 @@ std::optional<Tick> Connection::stepped() {
   return session_->look([&](Client&, Nanos) { return steps_ ? steps_->stepped() : std::nullopt; });
 }
 
+// A resume computes them again.
+std::string Connection::unsaved_steps() {
+  const std::string shortfall =
+      session_->look([&](Client&, Nanos) { return steps_ ? steps_->shortfall() : ""; });
+  return shortfall.empty() || outdated() ? "" : shortfall;
+}
+
 bool Connection::wait_until_steps_saved(Nanos timeout) {
   if (session_->look([&](Client&, Nanos) { return steps_ == nullptr; })) return true;
   session_->change([&](Client&) { steps_->watch_saving(); });
   if (!session_->wait([&](Client&) { return steps_->saved(); }, timeout)) return false;
   session_->look([&](Client&, Nanos) { steps_->report_loss(); });
+  if (const std::string shortfall = unsaved_steps(); !shortfall.empty()) throw RunError(shortfall);
   return true;
 }
 
 ActuatorReader Connection::actuator(const std::string& name, Tick from) {
   const std::uint32_t index = index_by_name(setup().model.actuators, "actuator", name);
+  if (from == msg::kFromNow && setup().options.lockstep) from = tick();
   ActuatorReader reader;
   reader.session_ = session_;
   reader.stream_ = session_->change([&](Client& client) { return client.actuator(index, from); });

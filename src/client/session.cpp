@@ -12,6 +12,7 @@
 #include "client/folder/linked_copy.h"
 #include "client/folder/run_hints.h"
 #include "client/folder/steady_look.h"
+#include "platform/posix/greeting.h"
 #include "platform/posix/thread.h"
 
 namespace myelin {
@@ -19,6 +20,7 @@ namespace {
 
 constexpr Nanos kCheckPeriod = 20 * kMillisecond;
 constexpr Nanos kPatienceWithoutSignOfLife = 5 * kSecond;
+constexpr Nanos kShortSilence = kSecond;
 constexpr Nanos kPatience = 60 * kSecond;
 
 }  // namespace
@@ -26,11 +28,12 @@ constexpr Nanos kPatience = 60 * kSecond;
 Session::Session(const RunFolder& folder, Nodes nodes)
     : folder_(folder.as_it_is_now()),
       addresses_(folder_.addresses()),
+      takes_nodes_in_(nodes == Nodes::kOfTheRun && !local_),
       patience_(folder_.manifest().local || RunClaim::stands(folder_.path()) ? kPatience
                                                                              : kPatienceWithoutSignOfLife) {
   check_own_nodes(folder_);
   pick_host();
-  if (nodes == Nodes::kOfTheFolder || local_) client_->take_no_nodes_in();
+  if (!takes_nodes_in_) client_->take_no_nodes_in();
   thread_ = std::thread([this] { serve(); });
 }
 
@@ -58,11 +61,21 @@ bool Session::nodes_are_gone() {
 void Session::pick_host() {
   std::unique_ptr<PosixHost> host;
   const StoredDisks* stored = nullptr;
-  const auto open_disks = [&](const RunFolder& present) {
+  const auto look = [&](const RunFolder& present) {
     on_disks_ = nodes_are_gone();
     // One that turns to the disks has seen only the start that it was connected to.
     if (const std::lock_guard lock(mutex_); !client_ || !on_disks_) addresses_ = present.addresses();
     return on_disks_ ? std::make_unique<DiskHost>(present) : nullptr;
+  };
+  // A disk may have been exchanged, or the nodes started, while the disks were being read.
+  const auto open_disks = [&](const RunFolder& present) {
+    constexpr int kMostLooks = 3;
+    auto disks = look(present);
+    for (int count = 1; count < kMostLooks && disks && disks->stored().leave_doubt(present); ++count) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      disks = look(present.as_it_is_now());
+    }
+    return disks;
   };
   if (auto disks =
           folder_.manifest().local ? steady_look(folder_, open_disks, std::logical_not()) : nullptr) {
@@ -105,6 +118,10 @@ void Session::serve() {
 void Session::receive(Peer from, ByteView message) {
   const std::lock_guard lock(mutex_);
   client_->receive(from, message);
+  note_added_nodes();
+}
+
+void Session::note_added_nodes() {
   for (const NodeSpec& added : std::span(client_->cluster().specs()).subspan(addresses_.size()))
     addresses_.push_back({added.host, added.port, added.name});
 }
@@ -126,7 +143,8 @@ bool Session::cluster_has_moved() {
   if (missing || std::exchange(file_written_, written) == written) return false;
   std::vector<NodeSpec> nodes = client_->cluster().specs();
   try {
-    readdress(nodes, read_cluster_addresses(file).nodes);
+    listed_ = read_cluster_addresses(file).nodes;
+    readdress(nodes, listed_);
   } catch (const InputError&) {
     return false;  // it is being edited
   }
@@ -136,6 +154,13 @@ bool Session::cluster_has_moved() {
     if (nodes[node].retired) addresses[node] = addresses_[node];
   }
   return std::exchange(addresses_, addresses) != addresses;
+}
+
+// The run's nodes tell of added ones, unless all of them have been replaced.
+void Session::try_listed_nodes() {
+  if (!takes_nodes_in_ || listed_.empty() || silence_ < kShortSilence || !client_->cluster().known()) return;
+  client_->cluster().meet({.nodes = std::exchange(listed_, {})}, *host_);
+  note_added_nodes();
 }
 
 bool Session::needs_another_host() {
@@ -167,6 +192,7 @@ Nanos Session::poll() {
     if (now >= next_check_) {
       next_check_ = now + kCheckPeriod;
       count_silence();
+      try_listed_nodes();
       if (needs_another_host()) host_->stop();
     }
     wake = std::min(wake, next_check_);
@@ -181,10 +207,29 @@ std::string Session::silence_message() {
   constexpr NodeId kListed = 3;
   for (NodeId node = 0; node < std::min<NodeId>(setup.nodes.size(), kListed); ++node) {
     const NodeView& view = client_->cluster().nodes()[node];
-    const std::string error = view.reachable ? "it does not have this run" : host_->connection_error(node);
+    std::string error = view.reachable ? "" : host_->connection_error(node);
+    if (view.reachable && view.status && view.status->role == msg::Status::Role::kStranger)
+      error = "it does not have this run";
     message += fmt::format("\n  {}: {}", setup.nodes[node].name, error.empty() ? "silent" : error);
   }
   return message;
+}
+
+// Empty unless most nodes are of another release, which no wait will mend.
+std::string Session::refusal_of_release() {
+  const ClusterView& cluster = client_->cluster();
+  if (silence_ < kShortSilence || cluster.stored()) return {};
+  const std::ptrdiff_t listed = std::ranges::count(cluster.specs(), false, &NodeSpec::retired);
+  std::ptrdiff_t others = 0;
+  for (NodeId node = 0; node < cluster.nodes().size(); ++node) {
+    const std::string error = host_->connection_error(node);
+    if (cluster.nodes()[node].reachable || error.find(posix::kRunsAnotherRelease) == std::string::npos)
+      continue;
+    if (2 * ++others > listed)
+      return fmt::format("cannot use node {} of {}: {}", cluster.specs()[node].name, folder_.path().string(),
+                         error);
+  }
+  return {};
 }
 
 bool Session::wait(const std::function<bool(Client&)>& done, Nanos timeout, Silence silence) {
@@ -193,6 +238,7 @@ bool Session::wait(const std::function<bool(Client&)>& done, Nanos timeout, Sile
   for (;;) {
     if (failure_) std::rethrow_exception(failure_);
     if (done(*client_)) return true;
+    if (const std::string refusal = refusal_of_release(); !refusal.empty()) throw RunError(refusal);
     if (silence == Silence::kIsAnError && silence_ >= patience_ && !client_->cluster().stored()) {
       throw RunError(silence_message());
     }

@@ -37,7 +37,7 @@ class Session final : Actor {
   }
 
   enum class Silence : std::uint8_t { kIsAnError, kIsEndured };
-  // False if the time runs out before `done` holds.
+  // False if the time runs out before `done` holds. Nodes of another release are an error either way.
   bool wait(const std::function<bool(Client&)>& done, Nanos timeout = kNever,
             Silence silence = Silence::kIsAnError);
   // For a RecordStream or an ActuatorStream: whether its take() has something to give, or it has ended.
@@ -70,12 +70,17 @@ class Session final : Actor {
   bool cluster_has_moved();
   bool needs_another_host();
   void count_silence();
+  void note_added_nodes();
+  void try_listed_nodes();
+  std::string refusal_of_release();
   std::string silence_message();
 
   RunFolder folder_;
   const bool local_ = folder_.manifest().local;
   std::vector<Address> addresses_;
   std::filesystem::file_time_type file_written_;  // of the cluster file
+  std::vector<NodeSpec> listed_;                  // in that file, until they are tried
+  const bool takes_nodes_in_;
   Nanos next_look_at_file_ = 0;
   std::recursive_mutex mutex_;  // hooks and a sensor's callbacks call back in
   std::condition_variable_any changed_;

@@ -21,7 +21,7 @@ bool Standstill::too_long(const ClusterView& cluster, std::size_t unanswered, bo
   const bool answered = std::exchange(unanswered_, unanswered) != unanswered;
   const bool computed = lockstep_ && std::exchange(saved_, progress.saved) != progress.saved;
   const bool building = cluster.clocked() && progress.phase == Phase::kPreparing;
-  const bool starved = lockstep_ && cluster.clocked() && progress.saved >= progress.stepped();
+  const bool starved = lockstep_ && cluster.clocked() && progress.saved >= progress.savable();
   lasted_ = answered || (computed && !mid_step) || building ? 0 : lasted_ + interval;
   starved_ = starved ? std::min(starved_ + interval, lasted_) : 0;
   return lasted_ > (mid_step ? kPatienceWithStep : kStandstillPatience) || starved_ > kPatienceWithStarvedRun;

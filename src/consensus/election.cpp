@@ -70,6 +70,8 @@ void Member::send_promise() {
   granted_.reset();
   Promise promise{.ballot = prepare.ballot, .log = log_.position()};
   if (promise.log > prepare.log) promise.suffix = log_.suffix(contacts_[to].last.commit);
+  std::ranges::copy_if(members(), std::back_inserter(promise.added),
+                       std::bind_front(&Member::is_added, this));
   send(to, std::move(promise));
   quiet_since_ = now_;
 }
@@ -171,8 +173,11 @@ bool Member::campaign_won() const {
     lost += counts(node) && lost_its_log(node, answer.standing) ? 1 : 0;
   }
   // Among all three, one lost or old disk hides nothing. Two might. One that is given up is a lost disk.
-  return voters >= 2 ||
-         (std::ranges::all_of(silent, std::bind_front(&Member::is_given_up, this)) && lost <= 1);
+  const auto is_given_up_by_all = [&](NodeId node) {
+    const auto awaits_it = [&](const auto& answer) { return contains(answer.second.promise.added, node); };
+    return is_written_off(node) || (is_given_up(node) && std::ranges::none_of(campaign_->answers, awaits_it));
+  };
+  return voters >= 2 || (std::ranges::all_of(silent, is_given_up_by_all) && lost <= 1);
 }
 
 void Member::lead() {

@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "consensus/log_copy.h"
+#include "platform/reading.h"
 
 namespace myelin {
 namespace {
@@ -20,6 +21,12 @@ Bytes kept_file(const LogFile& log, const consensus::LogState& state) {
   LogRecord whole = as_copy(state);
   whole.marks.votes.clear();  // on two disks, one member's vote would pass for a commit
   return log.file_of(whole);
+}
+
+std::string unreadable_name(const std::string& path) { return path + kUnreadableSuffix; }
+
+bool is_readable(Files& files, const std::string& path) {
+  return !Reading([&] { return std::optional(files.read_if_there(path)); }).unknown();
 }
 
 }  // namespace
@@ -82,6 +89,19 @@ void cut_damaged_log(Files& files, const std::string& folder, Digest salt) {
   if (!loaded.damaged && !loaded.spoiled) return;
   loaded.state ? log.replace(files, as_copy(*loaded.state)) : files.remove(log.path());
   files.remove(log.kept_path());
+}
+
+void set_unreadable_log_aside(Files& files, const std::string& folder, Digest salt) {
+  const LogFile log(folder, salt);
+  for (const std::string& path : {log.path(), log.kept_path()}) {
+    if (!is_readable(files, path)) files.rename(path, unreadable_name(path));
+  }
+}
+
+void bring_back_unreadable_log(Files& files, const std::string& folder, Digest salt) {
+  const std::string path = LogFile(folder, salt).path();
+  const std::string aside = unreadable_name(path);
+  if (files.exists(aside) && !files.exists(path) && is_readable(files, aside)) files.rename(aside, path);
 }
 
 void drop_damaged_kept_log(Files& files, const LogFile& log, const consensus::LogState& state) {

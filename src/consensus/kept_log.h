@@ -26,6 +26,10 @@ void admit_log(Files& files, const std::string& folder, Digest salt, const conse
                LogIndex commit);
 // Leaves of a damaged log what is intact. No member may have it open. A read that fails changes nothing.
 void cut_damaged_log(Files& files, const std::string& folder, Digest salt);
+// Renames the files that cannot be read. Two other disks must be known to have every committed entry.
+void set_unreadable_log_aside(Files& files, const std::string& folder, Digest salt);
+// Undoes that if the log can be read again, and the disk has no other of its own.
+void bring_back_unreadable_log(Files& files, const std::string& folder, Digest salt);
 // For a member that has just stored `state` whole. Otherwise every restart would find damage.
 void drop_damaged_kept_log(Files& files, const consensus::LogFile& log, const consensus::LogState& state);
 

@@ -16,6 +16,7 @@ constexpr unsigned kEpochBits = 32;
 
 void remove_all_but(Files& files, const std::string& folder, const std::string& kept) {
   for (const std::string& name : files.list(folder)) {
+    if (name.ends_with(kUnreadableSuffix)) continue;
     if (const std::string path = (folder + "/").append(name); path != kept) files.remove(path);
   }
 }
@@ -59,6 +60,7 @@ std::string earlier_logs(const std::string& folder) { return folder + "-earlier"
 // Under names that differ for different content, so that nothing is ever replaced there.
 void copy_log_aside(Files& files, const std::string& folder) {
   for (const std::string& name : files.list(folder)) {
+    if (name.ends_with(kUnreadableSuffix)) continue;
     const std::string path = (folder + "/").append(name);
     Bytes part;
     std::size_t offset = 0;

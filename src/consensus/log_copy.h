@@ -21,6 +21,9 @@ struct LogCopy {
                 setup_file)
 };
 
+// Of a file that could not be read, and so can be neither copied nor known to be superfluous. It stays.
+inline constexpr const char* kUnreadableSuffix = ".unreadable";
+
 std::uint32_t generation_of(const consensus::Epoch& epoch);
 
 // These throw DiskError. Nothing if the disk has no log.

@@ -76,7 +76,8 @@ void LogState::claim(const Ballot& ballot) {
 
 bool LogState::vote() {
   if (last_vote() == position()) return false;
-  std::erase_if(votes, [&](const Position& vote) { return vote.end <= commit || vote.ballot == accepted; });
+  std::erase_if(votes,
+                [&](const Position& vote) { return vote.end <= commit_mark() || vote.ballot == accepted; });
   votes.push_back(position());
   return true;
 }

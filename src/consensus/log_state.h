@@ -45,6 +45,10 @@ class LogState : public Marks {
   // The last entry changes the members, and nothing may follow it in this epoch.
   bool stopped() const { return !successors_.empty() && accepted.epoch == epoch.number; }
 
+  // For the disk. It stops short of entries that are held, since a restart applies all before it.
+  LogIndex commit_mark() const { return std::min(commit, std::max(held_from_, snapshot_next_)); }
+  void hold_from(LogIndex index) { held_from_ = index; }
+
   // Starts at the snapshot if `from` is no longer held.
   Suffix suffix(LogIndex from) const;
   // Whether suffix(from) would hold up other messages.
@@ -75,6 +79,7 @@ class LogState : public Marks {
   LogIndex snapshot_next_ = 0;
   std::shared_ptr<const Bytes> snapshot_;
   LogIndex changed_from_ = kUnchanged;
+  LogIndex held_from_ = INT64_MAX;
 };
 
 }  // namespace myelin::consensus

@@ -35,7 +35,7 @@ Nanos LogWriter::poll(LogState& state, Nanos now) {
     load();
     return kNever;
   }
-  if (state.commit > synced_.commit) commit_due_at_ = std::min(commit_due_at_, now + kCommitMarkWait);
+  if (state.commit_mark() > synced_.commit) commit_due_at_ = std::min(commit_due_at_, now + kCommitMarkWait);
   const Nanos due = std::min(commit_due_at_, rewrite_at_);
   if (!touched_ && !state.changed() && !failed() && now < due) return due;
   write(state, !appendable_ || now >= rewrite_at_);
@@ -58,6 +58,7 @@ void LogWriter::write(LogState& state, bool whole) {
   // The whole log may take many ticks to copy, so that is left to the disk's thread.
   auto log = whole ? std::make_shared<const LogState>(state) : nullptr;
   auto record = std::make_shared<LogRecord>(LogRecord{state, whole ? Suffix() : state.suffix(changed)});
+  record->marks.commit = state.commit_mark();
   touched_ = false;
   commit_due_at_ = kNever;
   if (whole) rewrite_at_ = kNever;

@@ -19,7 +19,9 @@ class LogWriter {
   void rewrite_by(Nanos time) { rewrite_at_ = std::min(rewrite_at_, time); }
 
   const Marks& synced() const { return synced_; }
-  bool owes_commit_mark(const LogState& state) const { return state.commit > synced_.commit && !failed(); }
+  bool owes_commit_mark(const LogState& state) const {
+    return state.commit_mark() > synced_.commit && !failed();
+  }
   // Even behind a write that is under way, so nothing may follow it.
   void store_commit_mark(LogState& state) {
     if (owes_commit_mark(state)) write(state, true);

@@ -23,6 +23,12 @@ constexpr Nanos kRewriteStagger = 250 * kMillisecond;
 // A stored log may take seconds to apply, and the node has to answer meanwhile.
 constexpr Nanos kRereadingTurn = 50 * kMillisecond;
 
+bool forgot_nothing(const Marks& stored, const Marks* synced) {
+  return synced != nullptr && stored.epoch.number == synced->epoch.number &&
+         stored.ceiling >= synced->ceiling && stored.accepted >= synced->accepted &&
+         stored.last_vote() >= synced->last_vote();
+}
+
 }  // namespace
 
 Member::Member(Host& host, LogUser& user, LogOptions options)
@@ -38,7 +44,8 @@ Member::Member(Host& host, LogUser& user, LogOptions options)
 void Member::start(LoadedLog loaded) {
   if (loaded.damaged) spdlog::warn("input log: the file of node {} is damaged", options_.self);
   if (loaded.state) log_ = std::move(*loaded.state);
-  log_.standing = std::min(log_.standing, Standing::kIntact);
+  if (loaded.damaged || !forgot_nothing(log_, options_.synced_as_voter.get()))
+    log_.standing = std::min(log_.standing, Standing::kIntact);
   if (options_.founding && is_member()) log_.standing = Standing::kVoter;
   stored_commit_ = log_.commit;
   promised_ = log_.ceiling;
@@ -179,6 +186,7 @@ void Member::count_votes() {
     LogIndex& synced = contacts_[node].synced;
     synced = std::max(synced, std::min(synced_by(node), log_.commit));
   }
+  review_hold();
   if (log_.stopped() && log_.commit == log_.end()) {
     const auto added = std::ranges::mismatch(log_.successors(), members()).in1;
     const NodeId newcomer = added == log_.successors().end() ? kNoNode : *added;
@@ -215,12 +223,32 @@ void Member::enter(Epoch epoch) {
   begin_campaign();
 }
 
+void Member::review_hold() {
+  if (reign_ || !has_followed_) {
+    const Hold own{to_await_, std::max(applied_, stored_commit_)};
+    hold_ = to_await_ == kNoNode ? std::nullopt : std::optional(own);
+  }
+  if (hold_) hold_->synced = std::max(hold_->synced, synced_by(hold_->awaited));
+  limit_commit_mark();
+}
+
+// The awaited member's own mark reaches its disk with the entries that it covers.
+void Member::limit_commit_mark() {
+  const bool limited = hold_ && hold_->awaited != options_.self;
+  log_.hold_from(limited ? std::max({hold_->synced, applied_, stored_commit_}) : INT64_MAX);
+}
+
+LogIndex Member::held_back() const {
+  const bool established = reign_ && log_.commit >= reign_->inherited && !log_.stopped();
+  return established ? log_.commit - applicable() : 0;
+}
+
 void Member::apply_committed() {
   if (applied_ < log_.first()) {
     applied_ = log_.snapshot_next();
     user_.restore(applied_, *log_.snapshot());
   }
-  for (rereading_ = false; applied_ < log_.commit && !rereading_; ++applied_) {
+  for (rereading_ = false; applied_ < applicable() && !rereading_; ++applied_) {
     user_.apply(applied_, log_.at(applied_));
     rereading_ = applied_ + 1 < stored_commit_ && host_.now() > now_ + kRereadingTurn;
   }
@@ -240,7 +268,7 @@ void Member::propose(Bytes entry) {
 }
 
 bool Member::replace_member(NodeId out, NodeId in) {
-  MYELIN_CHECK(leadership() != 0);
+  MYELIN_CHECK(leadership() != 0 || held_back() > 0);
   return contains(members(), out) && !contains(members(), in) && end_epoch(out, in);
 }
 
@@ -275,6 +303,10 @@ LogIndex Member::synced_by(NodeId member) const {
 
 bool Member::voting() const {
   return !disk_.failed() && std::min(log_.standing, disk_.synced().standing) == Standing::kVoter;
+}
+
+std::shared_ptr<const Marks> Member::synced_as_voter() const {
+  return voting() ? std::make_shared<const Marks>(disk_.synced()) : nullptr;
 }
 
 bool Member::all_vote() const {

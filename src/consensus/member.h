@@ -24,11 +24,14 @@ class Member final : public ReplicatedLog {
   void hand_over(NodeId to) override;
   bool outruns_a_member() const override;
   LogIndex synced_by(NodeId member) const override;
+  void await(NodeId member) override { to_await_ = member; }
+  LogIndex held_back() const override;
   Nanos heard_at() const override { return heard_at_; }
 
   const std::vector<NodeId>& members() const override { return log_.epoch.members; }
   NodeId leader() const override { return leader_; }
   bool voting() const override;
+  std::shared_ptr<const Marks> synced_as_voter() const override;
   bool all_vote() const override;
   LogIndex synced_by_all() const override;
   const LogState* state() const override { return takes_part() ? &log_ : nullptr; }
@@ -38,6 +41,7 @@ class Member final : public ReplicatedLog {
   void set_patience(Nanos silence) override;
   void hurry(Nanos silence) override;
   void retire(NodeId node) override { retired_.push_back(node); }
+  void heed_additions(const IsAdded& is_added) override { is_added_ = is_added; }
   void add_nodes(const std::vector<std::string>& names) override {
     options_.nodes = names.size();
     options_.names = names;
@@ -73,6 +77,7 @@ class Member final : public ReplicatedLog {
     Incarnation admitted = 0;
     LogIndex next = 0;  // everything before it has been sent
     LogIndex told = 0;  // the sum of the commit and vote marks last sent
+    std::optional<Hold> told_hold;
     Nanos sent_at = 0;
     Nanos heartbeat_at = 0;
     Nanos rewound_at = INT64_MIN;
@@ -110,9 +115,17 @@ class Member final : public ReplicatedLog {
   void allow_for_own_stall();
   void count_votes();
   void enter(Epoch epoch);
+  void review_hold();
+  void limit_commit_mark();
+  LogIndex applicable() const { return std::min(log_.commit, hold_ ? hold_->synced : INT64_MAX); }
   void apply_committed();
   bool takes_part() const { return started_ && !rereading_; }
-  bool is_given_up(NodeId node) const { return is_written_off(node) || contains(retired_, node); }
+  bool is_added(NodeId node) const {
+    return is_added_ && node < options_.names.size() && is_added_(options_.names[node]);
+  }
+  bool is_given_up(NodeId node) const {
+    return is_written_off(node) || (contains(retired_, node) && !is_added(node));
+  }
   bool is_member() const { return contains(members(), options_.self); }
   bool is_newcomer() const { return log_.epoch.newcomer == options_.self; }
   Nanos patience_with(NodeId node) const;
@@ -161,11 +174,15 @@ class Member final : public ReplicatedLog {
   LogWriter disk_;
   bool started_ = false;
   std::vector<NodeId> retired_;
+  IsAdded is_added_;
   Nanos now_ = 0;
   Nanos heard_at_ = 0;
   LogIndex applied_ = 0;
   LogIndex stored_commit_ = 0;  // as read from the disk
   bool rereading_ = false;      // applying the entries before that is taking several polls
+  NodeId to_await_ = kNoNode;
+  std::optional<Hold> hold_;  // of the last leader, or this member's own until one has spoken
+  bool has_followed_ = false;
   std::map<NodeId, Contact> contacts_;
 
   Ballot promised_;

@@ -79,7 +79,10 @@ struct Promise {
   Ballot ballot;
   Position log;
   std::optional<Suffix> suffix;  // if `log` supersedes the candidate's
-  MYELIN_FIELDS(ballot, log, suffix)
+  std::vector<NodeId>
+      added{};  // members that the sender knows to be in service, whatever the candidate thinks
+  MYELIN_FIELDS(ballot, log, suffix, added)
+  static constexpr std::size_t kFixedFields = 3;
 };
 
 // Part of a suffix that is too large for one message: some of its snapshot, some of its entries, or both.
@@ -94,13 +97,23 @@ struct SuffixPart {
   MYELIN_FIELDS(serial, from, snapshot, entries, last, successors, began_at)
 };
 
+// No member applies the entries from `synced` on before it knows that the awaited one has them on disk.
+struct Hold {
+  NodeId awaited = kNoNode;
+  LogIndex synced = 0;
+  bool operator==(const Hold&) const = default;
+  MYELIN_FIELDS(awaited, synced)
+};
+
 struct Append {
   Ballot ballot;
   std::optional<Suffix> suffix;  // none while a catch-up is on its way
   Incarnation admitted = 0;      // this incarnation of the receiver may vote in the ballot
   Nanos patience = 0;
   std::optional<SuffixPart> piece;
-  MYELIN_FIELDS(ballot, suffix, admitted, patience, piece)
+  std::optional<Hold> hold;
+  MYELIN_FIELDS(ballot, suffix, admitted, patience, piece, hold)
+  static constexpr std::size_t kFixedFields = 5;
 };
 
 // How much a follower has of a catch-up that is not whole yet.

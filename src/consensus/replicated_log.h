@@ -1,6 +1,7 @@
 // Three members agree on a sequence of entries, each synced on two of them before anyone acts on it.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -12,7 +13,8 @@ using LogIndex = std::int64_t;  // from 0
 
 namespace consensus {
 class LogState;
-}
+struct Marks;
+}  // namespace consensus
 
 // What the log drives, and how it reaches the other members. None of these may call back into the log.
 class LogUser {
@@ -35,6 +37,8 @@ struct LogOptions {
   bool founding = false;
   NodeId nodes = kNoNode;            // every member is below this
   std::vector<std::string> names{};  // by node: a founding writes members off by these
+  // ReplicatedLog::synced_as_voter() of this process's last member. With those it can tell an old disk.
+  std::shared_ptr<const consensus::Marks> synced_as_voter{};
 };
 
 // Every node has one. It does nothing until its disk, `founders` or a leader makes it a member.
@@ -54,8 +58,8 @@ class ReplicatedLog {
   // long as the number stays the same, proposals are applied in order with none lost and no others between.
   virtual std::uint64_t leadership() const = 0;
   virtual void propose(Bytes entry) = 0;  // only with leadership(); not empty
-  // Only with leadership(), which it ends. `in` is admitted once it has caught up. Does nothing and returns
-  // false unless `out` is a member, `in` is not, and both members that stay are voting.
+  // Only with leadership(), which it ends, or with held_back(). `in` is admitted once it has caught up. Does
+  // nothing and returns false unless `out` is a member, `in` is not, and both members that stay are voting.
   virtual bool replace_member(NodeId out, NodeId in) = 0;
   // Likewise, for a member that was written off and answers again: it takes its own place.
   virtual bool reinstate_member() = 0;
@@ -65,12 +69,19 @@ class ReplicatedLog {
   virtual bool outruns_a_member() const = 0;
   // On the leader: how many of its entries that member is known to have synced.
   virtual LogIndex synced_by(NodeId member) const = 0;
+  // Whenever this member leads, none applies an entry before that one has synced it. It may be kNoNode.
+  // Nor does this member, past its stored commit mark, until it has heard a leader.
+  virtual void await(NodeId member) = 0;
+  // On the leader: the committed entries that wait for that. It has no leadership() while inherited ones do.
+  virtual LogIndex held_back() const = 0;
   // When a message last came from any other member.
   virtual Nanos heard_at() const = 0;
 
   virtual const std::vector<NodeId>& members() const = 0;  // as far as this node knows
   virtual NodeId leader() const = 0;                       // a guess, or kNoNode
   virtual bool voting() const = 0;
+  // All that it has promised and voted for. Null unless it is voting.
+  virtual std::shared_ptr<const consensus::Marks> synced_as_voter() const = 0;
   // The next two are for the leader, and leave out members that are written off or retired.
   virtual bool all_vote() const = 0;
   virtual LogIndex synced_by_all() const = 0;            // committed entries
@@ -94,6 +105,10 @@ class ReplicatedLog {
   virtual void hurry(Nanos silence) = 0;
   // The operator has taken this node out of the cluster, so an election does not wait for it.
   virtual void retire(NodeId node) = 0;
+  // Tells, by name, whether a command has added a node to the cluster and none has retired it since. Both
+  // members in an election wait for such a node if either says so, since the other's disk may be old.
+  using IsAdded = std::function<bool(const std::string&)>;
+  virtual void heed_additions(const IsAdded& /*is_added*/) {}
   // Nodes have joined the run, and these are the names of all.
   virtual void add_nodes(const std::vector<std::string>& /*names*/) {}
 };

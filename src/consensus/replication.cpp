@@ -39,6 +39,9 @@ void Member::handle(NodeId from, Append& append) {
   granted_.reset();
   leader_ = from;
   leaders_patience_ = append.patience;
+  hold_ = append.hold;
+  has_followed_ = true;
+  limit_commit_mark();
   quiet_since_ = now_;
   silence_excused_ = false;
   attempts_ = 0;
@@ -226,14 +229,15 @@ Nanos Member::feed(Follower& follower) {
   const Nanos due =
       has_news ? std::min(follower.heartbeat_at, follower.sent_at + kMarkWait) : follower.heartbeat_at;
   const bool has_entries = follower.next < log_.end() && !follower.catching_up_until;
-  if (!has_entries && now_ < due) return due;
+  if (!has_entries && follower.told_hold == hold_ && now_ < due) return due;
 
+  follower.told_hold = hold_;
   follower.told = log_.commit + voted;
   follower.sent_at = now_;
   follower.heartbeat_at = now_ + patience_ / 3;
   if (host_.backlog(follower.node, Channel::kUrgent) > kMostBacklog) return follower.heartbeat_at;
 
-  Append append{.ballot = log_.accepted, .admitted = follower.admitted, .patience = patience_};
+  Append append{.ballot = log_.accepted, .admitted = follower.admitted, .patience = patience_, .hold = hold_};
   if (!follower.catching_up_until) {
     if (!log_.is_bulky(follower.next)) {
       append.suffix = log_.suffix(follower.next);
@@ -269,7 +273,8 @@ Nanos Member::send_piece(Follower& follower) {
        Append{.ballot = log_.accepted,
               .admitted = follower.admitted,
               .patience = patience_,
-              .piece = std::move(piece)},
+              .piece = std::move(piece),
+              .hold = hold_},
        Channel::kInputLog);
   return follower.catch_up ? now_ + 1 : kNever;
 }

@@ -11,6 +11,7 @@
 #include "control/repair/losses.h"
 #include "control/repair/member_repair.h"
 #include "control/saving.h"
+#include "protocol/start_notice.h"
 
 namespace myelin {
 namespace {
@@ -21,8 +22,6 @@ constexpr std::size_t kUsagesInASave = 48;
 constexpr Nanos kSettleTime = 300 * kMillisecond;
 // To get the time from a node that is known to have it. It may be far away, or deaf to the leader.
 constexpr Nanos kTimeToLearnClock = 3 * kSecond;
-// Time for nodes and clients to hear of the start before the first tick.
-constexpr Nanos kStartNotice = 100 * kMillisecond;
 // A holder that is a little behind may still recompute what the others lost.
 constexpr Nanos kLossTime = 3 * kSecond;
 // A Save lists every late tick of every module.
@@ -121,7 +120,7 @@ void Coordinator::applied(const Entry& entry) {
   if (is_any_of<std::monostate, entry::Seal, entry::Publish, entry::Note, entry::Lease>(entry)) {
     const Progress& progress = ledger_.progress();
     const bool stepped =
-        context_.run->options.lockstep && std::exchange(stepped_, progress.stepped()) != progress.stepped();
+        context_.run->options.lockstep && std::exchange(stepped_, progress.savable()) != progress.savable();
     if (stepped || progress.over()) bulletins_.announce();
     return;
   }
@@ -157,44 +156,60 @@ void Coordinator::poll(Tick stepping) {
     notes_under_way_ = 0;
     resume_.reset();
   }
+  if (leads() && halted()) context_.trust_clock();
   const bool review_due = context_.reached(review_at_);
   if (review_due) {
     context_.wake_at(review_at_ = context_.now + kReviewGap);
-    leads() ? detector_.review() : detector_.review_as_noted(ledger_);
+    leads() || log_.held_back() > 0 ? detector_.review() : detector_.review_as_noted(ledger_);
+    keep_a_seat_apart();
+    ask_for_lead();
   }
+  log_.await(log_spread_.member_to_await(context_, log_, detector_));
   bulletins_.poll();
   watch_seats();
   if (!leads()) {
     published_.reset();
     loss_since_ = kNever;
-    if (review_due) ask_for_lead();
     return;
   }
   if (published_) log_.propose(encode_entry(*std::exchange(published_, std::nullopt)));
-  reported_ |= log_spread_.review(*context_.run, ledger_.progress(), log_, detector_);
   if (!deciding_ && (reported_ || review_due)) decide(next_phase());
   if (!deciding_ && review_due) review();
   if (!deciding_ && leads() && std::exchange(reported_, false)) decide(next_saved_mark());
 }
 
+// This cannot wait its turn among the decisions, since those wait for the member that it replaces.
+void Coordinator::keep_a_seat_apart() {
+  if (log_.held_back() == 0 || !context_.running()) return;
+  if (const auto change = replace_lone_member(context_, detector_, log_.members()))
+    log_.replace_member(change->out, change->in);
+}
+
 void Coordinator::watch_seats() {
   seats_.see_members(log_.members(), context_.now);
+  for (const NodeId member : log_.members()) {
+    const bool voteless = context_.running() && detector_.up(member) && !detector_.report(member)->voting;
+    seats_.see_standing(member, voteless, context_.now);
+  }
   const bool sensing =
       context_.run->options.paced && !context_.run->model.sensors.empty() && context_.running();
   if (!leads() || !sensing || context_.far_behind()) return seats_.suspend();
+  const LogIndex committed = ledger_.progress().entries + log_.held_back();
   for (const NodeId member : log_.members()) {
-    if (member != context_.self)
-      seats_.see_vote(member, log_.synced_by(member), ledger_.progress().entries, context_.now);
+    if (member != context_.self) seats_.see_vote(member, log_.synced_by(member), committed, context_.now);
   }
 }
 
 void Coordinator::ask_for_lead() {
+  const bool hears_other_zone = log_spread_.should_lead(context_, log_, detector_, ledger_);
+  if (leads()) return;
   const NodeId leader = log_.leader();
   // After a take-over, the holder needs a moment to hear the new leader.
   if (std::exchange(followed_, leader) != leader) plead_at_ = context_.now + kLinkTimeOut;
   if (leader == kNoNode || leader == context_.self || context_.now < plead_at_) return;
   plead_at_ = context_.now + kLinkProbeGap;
-  if (detector_.links().should_lead(detector_, ledger_)) context_.send(leader, msg::HandOver{leader});
+  if (hears_other_zone || detector_.links().should_lead(detector_, ledger_))
+    context_.send(leader, msg::HandOver{leader});
 }
 
 void Coordinator::decide(const Entry& entry) {
@@ -257,7 +272,8 @@ Entry Coordinator::next_phase() {
 
   for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
     const msg::Report* report = detector_.report(node);
-    if (detector_.up(node) && !report->failure.empty() && report->reading.clock == progress.clock) {
+    if (detector_.up(node) && !report->failure.empty() && report->reading.clock == progress.clock &&
+        !steps_.puts_off_failure(report->failing, log_)) {
       return entry::Fail{report->failure};
     }
   }
@@ -268,7 +284,7 @@ Entry Coordinator::next_phase() {
   if (!context_.has_clock() || awaits_members() || !ready_to_start()) return {};
 
   const RunOptions& options = context_.run->options;
-  const Nanos began = context_.run_time() + (options.paced ? kStartNotice + 8 * options.link_delay : 0);
+  const Nanos began = context_.run_time() + start_notice(options);
   return entry::Start{began + (options.paced ? options.lead : 0) - progress.hold * kTickLength, began};
 }
 
@@ -293,7 +309,7 @@ Entry Coordinator::next_saved_mark() {
   // A halted run waits to hear where it is to end.
   if (progress.over() || (stopping() && !steps_.awaited()) || !context_.has_clock() || awaits_members())
     return {};
-  Entry entry = next_save(context_, progress, detector_, tracer_, log_spread_.saving_limit());
+  Entry entry = next_save(context_, progress, detector_, tracer_);
   auto* save = std::get_if<entry::Save>(&entry);
   if (save != nullptr) add_usage(*save);
   return entry;
@@ -333,6 +349,7 @@ void Coordinator::review() {
   // Members first: with only two, every commit waits for the slower disk.
   if (log_.reinstate_member()) return;
   auto change = repair_members(context_, detector_);
+  if (!change) change = unseat(context_, detector_, seats_, seats_.left_behind(context_.now));
   if (!change) change = unseat(context_, detector_, seats_, seats_.stalling(context_.now));
   if (change && log_.replace_member(change->out, change->in)) return;
   if (entry::Place place = place_restored(context_.placement, std::exchange(restored_, {}));

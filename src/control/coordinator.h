@@ -52,6 +52,7 @@ class Coordinator {
   void saved(const entry::Save& save);
   void ask_for_lead();
   void watch_seats();
+  void keep_a_seat_apart();
   void decide(const Entry& entry);
   Entry next_phase();
   Entry next_saved_mark();

@@ -13,6 +13,8 @@ namespace {
 
 // Of some 7,000 late ticks of modules. Tracing many more at once would keep the leader from sealing samples.
 constexpr std::size_t kMostOverrunBytes = 16 << 10;
+// As in a run that keeps real time.
+constexpr std::size_t kBlocksOfAShortSave = 2;
 
 const BlockTally* find_tally(const msg::Pair& pair, Tick from, Tick to) {
   const auto found = std::ranges::lower_bound(pair.blocks, from, {}, &BlockTally::from);
@@ -120,12 +122,11 @@ Entry save_block(const RunContext& context, const FailureDetector& detector, Ove
 }  // namespace
 
 Entry next_save(const RunContext& context, const Progress& progress, const FailureDetector& detector,
-                OverrunTracer& tracer, Tick limit) {
+                OverrunTracer& tracer) {
   entry::Save all{.from = progress.saved, .to = progress.saved};
   const Tick end = saving_end(context.run->options, progress);
   while (all.to < end) {
     const Tick to = std::min(round_down(all.to, kBlockTicks) + kBlockTicks, end);
-    if (to > limit) break;
     Entry next = save_block(context, detector, tracer, all.to, to);
     const auto* block = std::get_if<entry::Save>(&next);
     if (block == nullptr && all.to == all.from) return next;
@@ -134,6 +135,7 @@ Entry next_save(const RunContext& context, const Progress& progress, const Failu
     all.digests = block->digests;
     all.absent = block->absent;
     all.activity += block->activity;
+    all.spikes_by_block.push_back(static_cast<std::int64_t>(block->activity.spikes));
     all.computed_once += block->computed_once;
     all.losses = block->losses;
     all.finished = block->finished;
@@ -145,6 +147,7 @@ Entry next_save(const RunContext& context, const Progress& progress, const Failu
     // A fork from there takes over whole entries.
     if (std::ranges::binary_search(context.run->options.snapshots, to)) break;
   }
+  if (all.spikes_by_block.size() <= kBlocksOfAShortSave) all.spikes_by_block.clear();
   return all.to == all.from ? Entry{} : Entry{std::move(all)};
 }
 

@@ -7,9 +7,8 @@
 namespace myelin {
 
 // An entry::Save for the next ticks that every module has synced on two machines with equal digests, an
-// entry::Fail if two copies differ there, or nothing. The machines must be in two zones while two answer. No
-// block that ends after `limit` is saved.
+// entry::Fail if two copies differ there, or nothing. The machines must be in two zones while two answer.
 Entry next_save(const RunContext& context, const Progress& progress, const FailureDetector& detector,
-                OverrunTracer& tracer, Tick limit = kMaxTick);
+                OverrunTracer& tracer);
 
 }  // namespace myelin

@@ -55,6 +55,19 @@ std::uint32_t oldest_sharing(const Setup& setup, Tick end) {
 // A run that was ended without its members has no entry that says so.
 auto age(const Progress& progress) { return std::pair(progress.entries, progress.over()); }
 
+// A stop on a single disk ends the run at that log's `commit` mark. The end moves past the entries that a
+// reader adopts.
+void extend_end(Outcome& stopped, LogIndex commit, const Outcome& adopted) {
+  const Progress& end = stopped.progress;
+  if (!end.over() || adopted.progress.over() || end.clock != adopted.progress.clock || end.entries < commit ||
+      end.entries >= adopted.progress.entries)
+    return;
+  stopped.placement = adopted.placement;
+  stopped.progress = adopted.progress;
+  stopped.progress.phase = Phase::kFinished;
+  stopped.progress.end = stopped.progress.saved;
+}
+
 }  // namespace
 
 struct StoredRun::State {
@@ -171,6 +184,7 @@ StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> dis
     state_->disks[index].files = disks[index];
     auto outcome = outcome_if_readable(*disks[index], run.id);
     if (const auto own = std::move(log.logs[index])) {
+      if (outcome && adopted > 0) extend_end(*outcome, own->commit, state_->outcome);
       Progress known = own->end() > 0 ? ledger.progress() : initial_progress(run);
       if (outcome && age(outcome->progress) > age(known)) known = outcome->progress;
       state_->disks[index].replica = describe_replica(run, *own, &ledger.progress(), known);

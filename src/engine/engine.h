@@ -17,7 +17,7 @@ namespace myelin {
 
 // Rises whenever any model could give other bits. A run keeps its version, and so do its replays and forks.
 // docs/internals/formats.md lists what the versions differ in.
-inline constexpr std::uint32_t kNumericsVersion = 3;
+inline constexpr std::uint32_t kNumericsVersion = 4;
 inline bool knows_numerics(std::uint32_t version) { return version >= 1 && version <= kNumericsVersion; }
 
 // Engine::digest() is quickest at multiples of this, since the slices have then done most of it.
@@ -43,6 +43,9 @@ struct TickOutput {
   std::uint64_t synaptic_events = 0;
 };
 
+// Asks for so many bytes, until what it returns is dropped. Throws RunError to refuse.
+using ClaimMemory = std::function<std::shared_ptr<void>(std::int64_t)>;
+
 struct EngineOptions {
   Tick first_tick = 0;
   unsigned threads = 1;  // the most that will share a tick
@@ -53,6 +56,7 @@ struct EngineOptions {
   // A trial has other cells, inputs and ticks than the run, so a NaN in it must not keep the run from
   // starting.
   bool fails_unless_finite = true;
+  ClaimMemory claim_memory;  // if there is a limit: for weights that are set, which no plan foresees
 };
 
 struct Synapse {

@@ -28,12 +28,16 @@ void InheritedLog::take_seal(entry::Seal seal) {
   seal.refused.clear();
   for (auto* samples : {&seal.accepted, &seal.late})
     std::erase_if(*samples, [&](const Sample& sample) { return sample.tick >= at_; });
+  std::erase_if(seal.traces, [&](const SampleTrace& trace) { return trace.tick >= at_; });
   if (seal.from < seal.to || !seal.accepted.empty() || !seal.late.empty()) append(std::move(seal));
 }
 
 void InheritedLog::take_save(const entry::Save& save) {
   entry::Save kept{
       .from = save.from, .to = std::min(save.to, saved_), .activity = save.activity, .digests = save.digests};
+  kept.spikes_by_block = save.spikes_by_block;
+  if (save.to > saved_ && !kept.spikes_by_block.empty())
+    kept.spikes_by_block.resize(saved_ / kBlockTicks - save.from / kBlockTicks);
   for (ModuleId module = 0; save.to > saved_ && module < snapshots_.size(); ++module) {
     for (const BlockPtr& block : snapshots_[module].blocks) {
       if (block->to() == saved_) kept.digests.at(module) = block->digest;

@@ -88,6 +88,7 @@ class RestoredCopy {
       const Bytes rows = encode(cut_piece(run_.model, run_.model.part(part_).module, piece));
       store(archive::PutPage{{FileId::Kind::kList, part_, piece}, list_file(rows, run_.id, part_, piece)});
     }
+    if (saved_ == run_.options.first_tick) return;
     Snapshot tail{tail_.checkpoints().front()};
     for (Tick tick = tail_.start(); tick < tail_.reach(); tick += kBlockTicks)
       tail.blocks.push_back(tail_.block_at(tick));

@@ -114,12 +114,20 @@ class Search {
 
   PageSource pages_on(NodeId node, const CheckpointPtr& checkpoint) const {
     if (checkpoint->pages.empty()) return {};
-    return [disk = disks_[node], &setup = setup_, node, checkpoint](std::size_t page) {
+    return [disks = disks_, &setup = setup_, node, checkpoint](std::size_t page) mutable {
       const FileId id = page_of(setup.options, *checkpoint, page);
-      Bytes file = disk->call(setup.id, archive::GetPage{id}).page;
-      if (is_page_file(file, id)) return file;
-      throw RunError(fmt::format("node {} has just lost a page of module {}: try again",
-                                 setup.nodes[node].name, setup.model.part_name(id.module)));
+      std::string trouble;
+      // The id has the page's digest, so any node's copy will do.
+      for (std::size_t asked = 0; asked < disks.size(); ++asked, node = (node + 1) % disks.size()) {
+        try {
+          Bytes file = disks[node]->call(setup.id, archive::GetPage{id}).page;
+          if (is_page_file(file, id)) return file;
+        } catch (const RunError& error) {
+          trouble += fmt::format("\n  {}", error.what());
+        }
+      }
+      throw RunError(fmt::format("node {} has just lost a page of module {}: try again{}",
+                                 setup.nodes[node].name, setup.model.part_name(id.module), trouble));
     };
   }
 

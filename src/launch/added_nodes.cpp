@@ -46,7 +46,13 @@ bool joins(NodePoller& poller, NodeId node, RunId run, const std::string& contac
 }  // namespace
 
 void introduce_nodes(const ClusterFile& cluster) {
-  NodePoller(cluster.nodes, read_key(cluster.key_file)).ask_all(msg::Peers{cluster.nodes});
+  NodePoller poller(cluster.nodes, read_key(cluster.key_file));
+  msg::Peers peers{cluster.nodes};
+  for (NodeId node = 0; const std::optional<msg::Occupancy>& answer : poller.ask_all(peers)) {
+    if (answer) peers.answering.push_back(cluster.nodes[node].name);
+    ++node;
+  }
+  poller.ask_all(peers);
 }
 
 void offer_added_nodes(const ClusterFile& cluster, RunId only) {

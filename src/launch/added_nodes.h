@@ -6,7 +6,7 @@
 
 namespace myelin {
 
-// So that they talk to each other without a restart.
+// So that they talk to each other without a restart, also after a slip in an added node's address.
 void introduce_nodes(const ClusterFile& cluster);
 
 // The same. Then each idle node goes as a spare to a live run that began before it was listed, if one has

@@ -28,6 +28,14 @@ void call_off_resumes(const RunFolder& folder) {
   }
 }
 
+bool is_being_resumed(const RunFolder& folder) {
+  try {
+    return data_in_use(folder.path(), run_file::kResumeLock);
+  } catch (const DiskError&) {
+    return false;
+  }
+}
+
 CallOffWatch::CallOffWatch(const std::filesystem::path& folder)
     : began_(monotonic_now()), files_(open_files(folder)) {
   if (!RunFolder::holds_run(folder)) return;

@@ -9,6 +9,9 @@ namespace myelin {
 
 void call_off_resumes(const RunFolder& folder);
 
+// Whether a `resume` has that folder, as far as its disk tells.
+bool is_being_resumed(const RunFolder& folder);
+
 // A `resume` makes this before anything else.
 class CallOffWatch {
  public:

@@ -35,9 +35,10 @@ Tick values_in(std::span<const SensorOffer> offers) {
 
 InputReader inputs_of(const RunFolder& replay) {
   const RunFolder source = source_of(replay);
-  std::optional<InputReader> inputs(source);
-  const Tick saved = inputs->progress().saved;
-  while (await_seals(source, inputs->progress(), saved)) inputs.emplace(source);
+  std::optional inputs(InputReader::as_far_as_known(source));
+  // In lock-step, ticks may be saved for one program while the other takes any time. They need no more input.
+  const Tick end = source.setup()->options.lockstep ? inputs->progress().stepped() : inputs->progress().saved;
+  while (await_seals(source, inputs->progress(), end)) inputs.emplace(source);
   return std::move(*inputs);
 }
 

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "base/errors.h"
@@ -15,9 +16,11 @@
 #include "launch/interrupts.h"
 #include "launch/partial_folder.h"
 #include "launch/received_folder.h"
+#include "model/list_pieces.h"
 #include "platform/posix/descriptor_budget.h"
 #include "platform/posix/posix_files.h"
 #include "protocol/entries.h"
+#include "protocol/list_file.h"
 #include "store/chunks.h"
 #include "store/layout.h"
 #include "store/module_files.h"
@@ -92,6 +95,47 @@ Outcome outcome_of(const RunFolder& run, Setup& setup) {
   if (outcome.progress.over()) return outcome;
   throw InputError(run.path().string() +
                    " is not over: wait for it, end it with `myelin stop`, or finish it with `myelin resume`");
+}
+
+// The parts of a module have the same pieces, so any node's copy for any part will do.
+void join_stored_piece(const Setup& setup, const NodeDisks& disks, ModuleId module, std::uint32_t piece,
+                       SynapseLists& lists) {
+  std::set<std::string> trouble;
+  ModuleId named = 0;
+  for (ModuleId part = 0; part < setup.model.part_count(); ++part) {
+    if (setup.model.part(part).module != module) continue;
+    named = part;
+    for (std::size_t asked = 0; asked < disks.size(); ++asked) {
+      NodeDisk& disk = *disks[(setup.plan.homes[part][0] + asked) % disks.size()];
+      try {
+        const Bytes file = disk.call(setup.id, archive::GetPage{{FileId::Kind::kList, part, piece}}).page;
+        if (is_list_file(file, setup.id, part, piece)) return join_list_file(setup, part, piece, file, lists);
+      } catch (const RunError& error) {
+        trouble.insert(fmt::format("\n  {}", error.what()));
+      }
+    }
+  }
+  throw RunError(fmt::format("no node that answers has the synapse lists of module {}{}",
+                             setup.model.part_name(named), fmt::join(trouble, "")));
+}
+
+// A setup that has come from a node lacks them.
+void fetch_lists(const RunFolder& run, Setup& setup) {
+  std::set<ModuleId> modules;
+  for (const Projection& projection : setup.model.projections) {
+    if (projection.rows_apart > 0) modules.insert(projection.to.module);
+  }
+  if (modules.empty()) return;
+  const NodeDisks disks = disks_of(run);
+  SynapseLists lists;
+  for (const ModuleId module : modules) {
+    for (std::uint32_t piece = 0; piece < count_pieces(setup.model, module); ++piece)
+      join_stored_piece(setup, disks, module, piece, lists);
+  }
+  for (auto& [index, list] : lists) {
+    setup.model.projections[index].list = std::move(list);
+    setup.model.projections[index].rows_apart = 0;
+  }
 }
 
 // With the snapshots that were asked for and reached, and one at its end.
@@ -257,6 +301,7 @@ Gathered gather(const RunFolder& run, const fs::path& out, const WorkMeter& mete
   if (run.owns(out)) throw InputError(out.string() + " is among the run's own files");
   Setup setup = *run.setup();
   const Outcome outcome = outcome_of(run, setup);
+  fetch_lists(run, setup);
   PartialFolder partial(out);
   RunManifest manifest{
       .options = {{kGatheredOption, "yes"}, {kEndOption, std::to_string(outcome.progress.saved)}}};

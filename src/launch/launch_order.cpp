@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 
 #include <iostream>
+#include <thread>
 
 #include "base/codec.h"
 #include "base/errors.h"
 #include "base/text.h"
 #include "launch/child.h"
 #include "launch/node_process.h"
+#include "launch/this_machine.h"
 
 namespace myelin {
 namespace {
@@ -28,14 +30,34 @@ LaunchOrder read_order() {
   return decode<LaunchOrder>(bytes_of(text).subspan(kHeading.size()));
 }
 
-// A node whose command was interrupted waits in vain, so the next start or stop must find it.
-Bytes take_key(const LaunchOrder& order, const std::filesystem::path& logs) {
+const NodeSpec& node_of(const LaunchOrder& order) {
   const auto self = std::ranges::find(order.nodes, order.name, &NodeSpec::name);
   MYELIN_WELL_FORMED(self != order.nodes.end());
+  return *self;
+}
+
+// A silent node whose data folder has been moved or replaced shows only by its port.
+void end_node(const LaunchOrder& order, const std::filesystem::path& logs) {
+  constexpr Nanos kTimeToClose = 2 * kSecond;  // its lock may go before its sockets do
+  end_writers_in(logs, order.pid, kLaunchedCommand);
+  if (order.pid != 0) return;  // the command calls it again
+  const Address address = addresses_of({node_of(order)}).front();
+  for (const Nanos end = monotonic_now() + kTimeToClose; posix::has_listener(address);) {
+    if (monotonic_now() > end) {
+      throw RunError(fmt::format("a process that does not use {} still listens on {}; end it by hand",
+                                 order.data, address_text(address)));
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+}
+
+// A node whose command was interrupted waits in vain, so the next start or stop must find it.
+Bytes take_key(const LaunchOrder& order, const std::filesystem::path& logs) {
+  const NodeSpec& self = node_of(order);
   const std::filesystem::path sign = logs / ".awaiting-key";
   end_writer_of(sign, kLaunchedCommand);
   std::optional<UniqueFd> waiting;
-  return await_key(*self, std::filesystem::absolute(order.data), order.ticket, kLaunchPatience, [&] {
+  return await_key(self, std::filesystem::absolute(order.data), order.ticket, kLaunchPatience, [&] {
     create_directories(logs);
     waiting.emplace(stand_as_writer_of(sign));
   });
@@ -52,8 +74,7 @@ Bytes encode_order(const LaunchOrder& order) {
 void obey_order() {
   const LaunchOrder order = read_order();
   const std::filesystem::path log = std::filesystem::path(order.data) / "logs/node.log";
-  if (order.kind == LaunchOrder::Kind::kStop)
-    return end_writers_in(log.parent_path(), order.pid, kLaunchedCommand);
+  if (order.kind == LaunchOrder::Kind::kStop) return end_node(order, log.parent_path());
   const Bytes key = take_key(order, log.parent_path());
   // Until it listens, errors go to whoever launched it. From then on it does not need that connection.
   serve_node({.nodes = order.nodes, .key = key}, {.name = order.name, .data = order.data},

@@ -11,6 +11,7 @@
 #include "archive/offline_repair.h"
 #include "base/errors.h"
 #include "client/cluster/key_file.h"
+#include "client/cluster/unheard_leader.h"
 #include "client/connection.h"
 #include "client/folder/node_data.h"
 #include "client/folder/run_hints.h"
@@ -31,6 +32,7 @@ namespace {
 
 constexpr Nanos kTimeToFindLeader = 3 * kSecond;
 constexpr Nanos kTimeToEndRun = 10 * kSecond;
+constexpr Nanos kTimeToEndInTwoZones = 60 * kSecond;
 
 constexpr Nanos kTimeToBoot = 10 * kSecond;
 constexpr Nanos kTimeToReadDisks = 300 * kSecond;
@@ -43,17 +45,21 @@ RunHints heading_for(Tick goal, const RunFolder& folder) {
 
 class Refounded final : public Actor {
  public:
-  Refounded(const RunFolder& folder, const Setup& setup, Intent intent, Tick goal = kMaxTick,
+  Refounded(const RunFolder& folder, std::shared_ptr<const Setup> setup, Intent intent, Tick goal = kMaxTick,
             std::set<NodeId> slow = {})
-      : host_(PosixHost::open({.nodes = folder.addresses(), .key = read_key(folder.key_file())})),
-        refounder_(*host_, setup, heading_for(goal, folder), intent, std::move(slow)) {
+      : setup_(std::move(setup)),
+        host_(PosixHost::open({.nodes = folder.addresses(), .key = read_key(folder.key_file())})),
+        refounder_(*host_, *setup_, heading_for(goal, folder), intent, std::move(slow)) {
     host_->run(*this);
   }
 
   const Refounding& plan() const { return refounder_.result(); }
+  bool has_tried() const { return refounder_.has_tried(); }
   bool any_busy() const { return refounder_.any_busy(); }
   std::set<NodeId> maybe_slow() const { return refounder_.maybe_slow(); }
-  std::string connection_errors(const Setup& setup) const {
+  const std::vector<NodeSpec>& overlooked() const { return refounder_.overlooked(); }
+  std::string connection_errors() const {
+    const Setup& setup = *setup_;
     std::string lines;
     for (NodeId node = 0; node < setup.nodes.size(); ++node) {
       const std::string error = host_->connection_error(node);
@@ -74,10 +80,21 @@ class Refounded final : public Actor {
     return wake;
   }
 
+  std::shared_ptr<const Setup> setup_;
   std::unique_ptr<PosixHost> host_;
   Refounder refounder_;
   bool told_of_wait_ = false;
 };
+
+// It begins again with the nodes that the folder turns out to lack.
+std::unique_ptr<Refounded> refound_cluster(RunFolder& folder, const GoneNodes& gone, Intent intent,
+                                           Tick goal = kMaxTick, const std::set<NodeId>& slow = {}) {
+  for (;;) {
+    auto refounded = std::make_unique<Refounded>(folder, folder.without(gone).setup(), intent, goal, slow);
+    if (refounded->overlooked().empty()) return refounded;
+    folder.meet(refounded->overlooked());
+  }
+}
 
 // For a run that is known to have these nodes and this saved mark.
 void bring_up_to_date(RunFolder& folder, const msg::Roster& roster, Tick saved) {
@@ -102,15 +119,20 @@ std::string unsaved_steps(const Setup& setup, const Progress& end) {
 struct LoggedEnd {
   Stopped stopped;
   bool unbroken = false;  // the nodes still have the run's clock, so none has come back with an older log
+  std::vector<NodeId> deaf{};  // they have not answered
 };
 
 // Steps that have returned take as long as they take to be saved, and the leader gives up if they stall.
 // False if the run was over already.
-bool await_stop(Connection& connection) {
+bool await_stop(Connection& connection, bool was_resumed) {
   bool saves_steps = false;
   bool saw_it_going = false;
+  bool may_be_held = false;
   std::string failure;
+  const Nanos held_until = monotonic_now() + kTimeToEndInTwoZones;
   const auto ended = [&](const ClusterView& view) {
+    const Nanos now = monotonic_now();
+    may_be_held = now < held_until && may_await_third_member(view, now);
     const bool led = view.leader() != kNoNode;
     saves_steps |= led && view.nodes()[view.leader()].status->saves_steps;
     saw_it_going |= led && !view.progress().over();
@@ -120,20 +142,34 @@ bool await_stop(Connection& connection) {
   // A look comes first, since the run may end before the next.
   connection.wait_until(ended, 0);
   connection.with_client([](Client& client) { client.commands().stop(); });
-  while (!connection.wait_until(ended, kTimeToEndRun) && std::exchange(saves_steps, false)) {
+  while (!connection.wait_until(ended, kTimeToEndRun) && (std::exchange(saves_steps, false) || may_be_held)) {
   }
-  if (saw_it_going && failure.starts_with(msg::kStepsNotSaved)) throw RunError(failure);
+  // A `resume` that is called off stops the run itself, and may be the first to do so.
+  if ((saw_it_going || was_resumed) && failure.starts_with(msg::kStepsNotSaved)) throw RunError(failure);
   return saw_it_going;
 }
 
+// Its leader does not answer this machine, but another member follows it.
+bool is_led_from_afar(const ClusterView& view) {
+  return !view.ended() && has_unheard_leader(view, monotonic_now());
+}
+
 // Nothing if the run has no leader to end it.
-std::optional<LoggedEnd> stop_through_log(RunFolder& folder) {
+std::optional<LoggedEnd> stop_through_log(RunFolder& folder, const GoneNodes& gone, bool was_resumed) {
   Connection connection(folder);
   const auto answered = [](const ClusterView& view) { return view.ended() || view.leader() != kNoNode; };
   // The command of a local run starts its nodes again.
   const bool supervised = folder.manifest().local && RunClaim::stands(folder.path());
-  if (!connection.wait_until(answered, supervised ? kTimeToEndRun : kTimeToFindLeader)) return std::nullopt;
-  const bool ended_it = await_stop(connection);
+  const auto is_out_of_reach = [&] { return gone.empty() && connection.wait_until(is_led_from_afar, 0); };
+  if (!connection.wait_until(answered, supervised ? kTimeToEndRun : kTimeToFindLeader) && !is_out_of_reach())
+    return std::nullopt;
+  const bool ended_it = await_stop(connection, was_resumed);
+  // A founding would take the nodes that answer out of a sound run, and then lack a member.
+  if (is_out_of_reach()) {
+    throw RunError(
+        "the run is going on, but the leader of its input log does not answer this machine and has not "
+        "handed over: try again, or from another machine");
+  }
   // Without a leader, the end may be that of an earlier stop which left the log as it was.
   const auto confirmed = [&](const ClusterView& view) {
     return view.ended() && view.certain() && view.progress().over() &&
@@ -146,12 +182,22 @@ std::optional<LoggedEnd> stop_through_log(RunFolder& folder) {
   connection.with_client([&](Client& client) {
     const ClusterView& view = client.cluster();
     roster = view.later_roster();
+    for (NodeId node = 0; node < view.nodes().size(); ++node) {
+      if (!view.nodes()[node].status) end.deaf.push_back(node);
+    }
     end.unbroken = view.leader() != kNoNode && view.progress().phase != Phase::kFailed &&
                    view.nodes()[view.leader()].status->reading.clock == view.progress().clock;
     if (ended_it && !end.unbroken) end.stopped.failure = unsaved_steps(view.setup(), view.progress());
   });
   if (roster) bring_up_to_date(folder, *roster, end.stopped.saved);
   return end;
+}
+
+// Of a local run without a command. One that is paused would keep readers from the disks once the others have
+// exited.
+void end_deaf_nodes(const RunFolder& folder, const std::vector<NodeId>& deaf) {
+  const std::vector<std::filesystem::path> logs = LocalProcesses::logs_of(folder);
+  for (const NodeId node : deaf) end_orphans({std::span(logs).last(folder.setup()->nodes.size())[node]});
 }
 
 Stopped stopped_as(const Setup& setup, const Refounding& plan) {
@@ -177,21 +223,22 @@ class LocalDisks {
     disks_ = change_node_data(folder);
   }
 
+  bool ended_beside_an_unreadable_log() {
+    const std::vector<Replica> nodes = read_replicas();
+    const Quorum quorum = find_quorum(nodes, hints_of(folder_));
+    return gone_.empty() && !quorum.absent.empty() && quorum.shown;
+  }
+
   // Without sensors it reads only the input logs.
   bool can_go_on() {
-    std::vector<ReplicaState> replicas(disks_.size());
-    std::vector<Replica> nodes;
-    for (NodeId node = 0; node < disks_.size(); ++node) {
-      replicas[node] = read_replica(*disks_[node], setup_->id, setup_);
-      nodes.push_back({setup_->nodes[node].name, &replicas[node]});
-    }
+    const std::vector<Replica> nodes = read_replicas();  // by node
     const Quorum quorum = find_quorum(nodes, hints_of(folder_));
     // The next leader will commit all that the newest log has.
     if (const ReplicaState* log = quorum.newest.state)
       check_not_past(*setup_, {.saved = log->saved_at_end}, goal_);
     // No node starts on a disk that cannot be written.
     for (NodeId node = 0; node < disks_.size(); ++node) {
-      if (!replicas[node].silent() && std::ranges::count(quorum.members, setup_->nodes[node].name) > 0 &&
+      if (!replicas_[node].silent() && std::ranges::count(quorum.members, setup_->nodes[node].name) > 0 &&
           ::access(folder_.node_data(node).c_str(), W_OK) != 0 && errno != ENOENT)
         failures_[node] = "it cannot be written";
     }
@@ -220,6 +267,16 @@ class LocalDisks {
   }
 
  private:
+  std::vector<Replica> read_replicas() {
+    replicas_.resize(disks_.size());
+    std::vector<Replica> nodes;
+    for (NodeId node = 0; node < disks_.size(); ++node) {
+      replicas_[node] = read_replica(*disks_[node], setup_->id, setup_);
+      nodes.push_back({setup_->nodes[node].name, &replicas_[node]});
+    }
+    return nodes;
+  }
+
   Refounding plan_for(Intent intent) {
     Refounding plan = look(intent);
     std::string failed;
@@ -278,13 +335,14 @@ class LocalDisks {
   Tick goal_;
   std::vector<std::unique_ptr<Files>> disks_;
   std::vector<std::optional<msg::Holdings>> holdings_;
+  std::vector<ReplicaState> replicas_;
   std::map<NodeId, std::string> failures_;
 };
 
 // Of a run that has ended. Only a founding gives up the ticks that `resume` would refuse.
 bool lacks_samples(RunFolder& folder, const GoneNodes& gone, const Setup& setup) {
   if (setup.model.sensors.empty()) return false;
-  if (!folder.manifest().local) return !Refounded(folder, setup, Intent::kLook).plan().lack.empty();
+  if (!folder.manifest().local) return !refound_cluster(folder, gone, Intent::kLook)->plan().lack.empty();
   return !RunClaim::stands(folder.path()) && !folder.any_node_running() &&
          !LocalDisks(folder, gone).look(Intent::kLook).lack.empty();
 }
@@ -295,21 +353,28 @@ void fit_to_nodes(RunFolder& folder, const GoneNodes& gone, Tick end, bool stuck
   const Intent intent = gone.empty() ? Intent::kResume : Intent::kResumeWithWhatIsLeft;
   const Setup setup = *folder.without(gone).setup();
   if (folder.manifest().local) {
+    // The repair sets such a log aside, once two other disks are known to have everything.
+    if (LocalDisks(folder, gone, end).ended_beside_an_unreadable_log()) repair_after_nodes(folder);
     if (LocalDisks disks(folder, gone, end); !disks.can_go_on() || stuck) disks.refound(intent);
     return;
   }
+  // Its own number may raise a doubt in later looks, which would hide the disk that failed.
+  std::unique_ptr<Refounded> failed;
   for (const Nanos began = monotonic_now();; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
-    const Refounded refounded(folder, setup, intent, end);
-    const Refounding& plan = refounded.plan();
+    auto refounded = refound_cluster(folder, gone, intent, end);
+    const Refounding& plan = refounded->plan();
     if (plan.needed.empty()) {
       // The nodes would take the folder's word for it, and leave the run.
       if (plan.roster.generation < setup.generation)
         throw RunError(
             "the run is going on with an older input log than this folder names: `myelin stop` it first");
+      remember_stop(folder, std::nullopt);
       return bring_up_to_date(folder, plan.roster, plan.end.progress.saved);
     }
-    if (interrupted() || monotonic_now() - began > (refounded.any_busy() ? kTimeToReadDisks : kTimeToBoot))
-      refuse(resume_line(folder, gone, end), plan, refounded.connection_errors(setup));
+    if (interrupted() || monotonic_now() - began > (refounded->any_busy() ? kTimeToReadDisks : kTimeToBoot))
+      refuse(resume_line(folder, gone, end), failed ? failed->plan() : plan,
+             (failed ? failed : refounded)->connection_errors());
+    if (refounded->has_tried()) failed = std::move(refounded);
   }
 }
 
@@ -338,17 +403,30 @@ bool repair_local_run(const RunFolder& folder, bool read_chunks) {
 }
 
 bool spread_seats(RunFolder folder) {
-  const Setup setup = *folder.setup();
-  const Refounded refounded(folder, setup, Intent::kSpread);
-  if (!refounded.plan().order) return false;
-  folder.adopt(refounded.plan().roster);
+  const auto refounded = refound_cluster(folder, {}, Intent::kSpread);
+  if (!refounded->plan().order) return false;
+  folder.adopt(refounded->plan().roster);
   return true;
 }
 
+void meet_named_nodes(RunFolder& folder, const GoneNodes& gone) {
+  const auto is_unknown = [&](const std::string& name) {
+    return std::ranges::count(folder.setup()->nodes, name, &NodeSpec::name) == 0;
+  };
+  if (folder.manifest().local || std::ranges::none_of(gone, is_unknown)) return;
+  std::vector<NodeSpec> others = refound_cluster(folder, {}, Intent::kLook)->plan().roster.nodes;
+  for (NodeSpec& node : others) node.retired = node.unlisted = true;
+  folder.meet(others);
+}
+
 Stopped stop_run(RunFolder folder, const GoneNodes& gone) {
+  meet_named_nodes(folder, gone);
   const Setup setup = *folder.without(gone).setup();
+  const bool was_resumed = is_being_resumed(folder);
   call_off_resumes(folder);
-  const std::optional<LoggedEnd> end = stop_through_log(folder);
+  const std::optional<LoggedEnd> end = stop_through_log(folder, gone, was_resumed);
+  if (end && folder.manifest().has_own_nodes() && !RunClaim::stands(folder.path()))
+    end_deaf_nodes(folder, end->deaf);
   if (end && (end->unbroken || !lacks_samples(folder, gone, setup))) return end->stopped;
   if (folder.manifest().local) {
     const RunClaim claim(folder.path());
@@ -356,17 +434,18 @@ Stopped stop_run(RunFolder folder, const GoneNodes& gone) {
     secure_snapshots(folder);
     return stopped_as(setup, plan);
   }
-  std::optional<Refounded> refounded(std::in_place, folder, setup, Intent::kStop);
+  auto refounded = refound_cluster(folder, gone, Intent::kStop);
   // A node that has just restarted with a large log may be silent for seconds. The user must not be advised
   // to give it up.
   for (std::set<NodeId> slow; !std::ranges::includes(slow, refounded->maybe_slow());) {
     slow.merge(refounded->maybe_slow());
-    refounded.emplace(folder, setup, Intent::kStop, kMaxTick, slow);
+    refounded = refound_cluster(folder, gone, Intent::kStop, kMaxTick, slow);
   }
   const Refounding& plan = refounded->plan();
   if (!plan.needed.empty())
-    refuse(command_line("stop", folder.path(), gone), plan, refounded->connection_errors(setup));
+    refuse(command_line("stop", folder.path(), gone), plan, refounded->connection_errors());
   bring_up_to_date(folder, plan.roster, plan.end.progress.saved);
+  if (!plan.order && !plan.over) remember_stop(folder, plan.end.progress.saved);
   return stopped_as(setup, plan);
 }
 

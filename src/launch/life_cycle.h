@@ -8,6 +8,9 @@ namespace myelin {
 // Names of nodes that the operator has given up.
 using GoneNodes = std::vector<std::string>;
 
+// The operator may name nodes that only the other nodes know of.
+void meet_named_nodes(RunFolder& folder, const GoneNodes& gone);
+
 // Before a run is resumed: makes sure of its input log, and fits a cluster's run to the present nodes and to
 // where its copies lie. The caller has claimed the folder. Throws RunError, and InputError if the run is past
 // that end. It is `stuck` if its nodes have just failed to go on as they are.

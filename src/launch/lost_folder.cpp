@@ -20,13 +20,11 @@ namespace fs = std::filesystem;
 constexpr Nanos kAskGap = 500 * kMillisecond;
 constexpr Nanos kLostFolderSilence = 8 * kSecond;
 
-// Any node that takes part in the run has it. One of an older generation serves, as an old folder does.
+// Any node that holds the run has it. One of an older generation serves, as an old folder does.
 class SetupFetcher final : Actor {
  public:
-  SetupFetcher(const ClusterFile& cluster, RunId run)
-      : host_(PosixHost::open({.nodes = addresses_of(cluster.nodes), .key = read_key(cluster.key_file)})),
-        nodes_(cluster.nodes.size()),
-        run_(run) {
+  SetupFetcher(const std::vector<NodeSpec>& nodes, const Bytes& key, RunId run)
+      : host_(PosixHost::open({.nodes = addresses_of(nodes), .key = key})), nodes_(nodes.size()), run_(run) {
     host_->run(*this);
   }
 
@@ -61,16 +59,20 @@ class SetupFetcher final : Actor {
 
 }  // namespace
 
+StandInFolder::StandInFolder(const ClusterFile& cluster, RunId run, const std::vector<NodeSpec>& sources)
+    : folder_(fs::temp_directory_path() / layout::run_folder(run)) {
+  std::optional<Setup> setup = SetupFetcher(sources, read_key(cluster.key_file), run).setup;
+  if (!setup) throw InputError("no node that answers takes part in a run " + layout::run_folder(run));
+  const RunManifest manifest{
+      .local = false, .key_file = cluster.key_file, .options = {{kClusterOption, cluster.file}}};
+  RunFolder::create(folder_.path(), std::move(*setup), manifest);
+}
+
 Stopped stop_run(RunId run, const fs::path& cluster_file, const GoneNodes& gone) {
   const ClusterFile cluster = read_cluster_file(cluster_file);
   const std::string id = layout::run_folder(run);
-  std::optional<Setup> setup = SetupFetcher(cluster, run).setup;
-  if (!setup) throw InputError("no node that answers takes part in a run " + id);
-  const PartialFolder stand_in(fs::temp_directory_path() / id);
-  const RunManifest manifest{
-      .local = false, .key_file = cluster.key_file, .options = {{kClusterOption, cluster.file}}};
-  RunFolder::create(stand_in.path(), std::move(*setup), manifest);
-  const RunFolder folder = RunFolder::open(stand_in.path());
+  const StandInFolder stand_in(cluster, run, cluster.nodes);
+  const RunFolder folder = stand_in.open();
   try {
     return stop_run(folder, gone);
   } catch (const RunError& error) {

@@ -84,6 +84,11 @@ void refuse_second_address(const ClusterFile& cluster, const NodeSpec& self) {
   }
 }
 
+// What comes before a `..` may be a link. Otherwise links stay, since one may be pointed at a new disk.
+std::filesystem::path without_dots(const std::filesystem::path& path) {
+  return std::count(path.begin(), path.end(), "..") > 0 ? weakly_canonical(path) : path.lexically_normal();
+}
+
 }  // namespace
 
 void serve_node(const NodeOptions& options) {
@@ -104,7 +109,7 @@ void serve_node(const ClusterFile& cluster, const NodeOptions& options,
                            .self = static_cast<NodeId>(self - cluster.nodes.begin()),
                            .key = cluster.key,
                            .compute_threads = options.threads != 0 ? options.threads : self->threads,
-                           .data = std::filesystem::absolute(options.data).lexically_normal(),
+                           .data = without_dots(std::filesystem::absolute(options.data)),
                            .memory_limit = static_cast<std::int64_t>(memory_limit())};
   if (host_options.compute_threads == 0) {
     host_options.compute_threads =

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "launch/interrupts.h"
 #include "launch/this_machine.h"
+#include "platform/posix/pulse.h"
 #include "store/layout.h"
 
 namespace myelin {
@@ -34,23 +35,39 @@ std::string describe(const RunLabel& label) {
 }
 
 NodeQueue::NodeQueue(std::vector<NodeSpec> nodes, const Bytes& key, RunId run, RunLabel label)
-    : nodes_(std::move(nodes)),
-      run_(run),
-      label_(std::move(label)),
-      poller_(nodes_, key),
-      answers_(poller_.ask_all()) {}
+    : nodes_(std::move(nodes)), run_(run), label_(std::move(label)), poller_(nodes_, key) {
+  hear(poller_.ask_all());
+}
+
+void NodeQueue::hear(const NodePoller::Answers& answers) {
+  answers_ = answers;
+  keepers_.hear(answers_);
+  for (const std::optional<msg::Occupancy>& answer : answers_)
+    nodes_known_ = std::max(nodes_known_, answer ? answer->nodes_known : 0);
+}
+
+const msg::Occupant& NodeQueue::occupant(NodeId node) const {
+  const std::optional<msg::Occupancy>& answer = answers_[node];
+  return keepers_.of(node).run != 0 || !answer ? keepers_.of(node) : answer->occupant;
+}
+
+// A halted run goes before all commands that wait, since they may be waiting for its end.
+std::uint64_t NodeQueue::ticket() const { return keepers_.any_kept_by(run_) ? 0 : ticket_; }
 
 std::vector<NodeState> NodeQueue::states() const {
   std::vector<NodeState> states;
-  for (const std::optional<msg::Occupancy>& answer : answers_) {
+  const bool goes_first = keepers_.any_kept_by(run_);
+  for (NodeId node = 0; node < answers_.size(); ++node) {
+    const std::optional<msg::Occupancy>& answer = answers_[node];
+    const auto& [kind, run, label] = occupant(node);
     if (!answer) {
-      states.push_back(NodeState::kSilent);
+      states.push_back(run == 0 || run == run_ ? NodeState::kSilent : NodeState::kTaken);
     } else if (answer->service == msg::Occupancy::Service::kDrained) {
       states.push_back(NodeState::kOutOfService);
     } else {
-      const bool idle = answer->occupant.kind == OccupantKind::kNone &&
+      const bool idle = (kind == OccupantKind::kNone || (goes_first && kind == OccupantKind::kWaiting)) &&
                         answer->service == msg::Occupancy::Service::kInService;
-      states.push_back(idle || answer->occupant.run == run_ ? NodeState::kFree : NodeState::kTaken);
+      states.push_back(idle || run == run_ ? NodeState::kFree : NodeState::kTaken);
     }
   }
   return states;
@@ -62,18 +79,19 @@ bool NodeQueue::is_running() const {
   });
 }
 
-void NodeQueue::enter(std::vector<NodeId> nodes) {
+void NodeQueue::enter(std::vector<NodeId> nodes, const NodeQueue* earlier) {
   entered_ = std::move(nodes);
   for (const std::optional<msg::Occupancy>& answer : answers_)
     ticket_ = std::max(ticket_, answer ? answer->last_ticket + 1 : 0);
+  if (earlier != nullptr) ticket_ = earlier->ticket_;
   ask(Stage::kChoosing);
 }
 
 void NodeQueue::ask(Stage stage, const std::vector<NodeId>& chosen, Stage of_chosen) {
-  answers_ = poller_.ask(run_, [&](NodeId node) {
-    if (std::ranges::binary_search(chosen, node)) return msg::Enqueue{of_chosen, ticket_, label_};
-    return std::ranges::binary_search(entered_, node) ? msg::Enqueue{stage, ticket_, label_} : msg::Enqueue{};
-  });
+  hear(poller_.ask(run_, [&, own = ticket()](NodeId node) {
+    if (std::ranges::binary_search(chosen, node)) return msg::Enqueue{of_chosen, own, label_};
+    return std::ranges::binary_search(entered_, node) ? msg::Enqueue{stage, own, label_} : msg::Enqueue{};
+  }));
 }
 
 // Nobody is refused for a command that is only taking, so of two that get some nodes each, one goes on.
@@ -82,12 +100,23 @@ bool NodeQueue::hold(const std::vector<NodeId>& chosen) {
   const auto is_lost = [now = states()](NodeId node) { return now[node] >= NodeState::kTaken; };
   if (std::ranges::any_of(chosen, is_lost)) return false;
   ask(Stage::kLooking, chosen, Stage::kStarting);
+  keep_holding(chosen);
   return true;
+}
+
+// Planning, and copying a fork's past, take any time. The nodes tell that from a pause by these requests.
+void NodeQueue::keep_holding(std::vector<NodeId> chosen) {
+  constexpr Nanos kRenewalGap = 500 * kMillisecond;
+  const auto request = [chosen = std::move(chosen),
+                        held = msg::Enqueue{Stage::kStarting, ticket(), label_}](NodeId node) {
+    return std::ranges::binary_search(chosen, node) ? held : msg::Enqueue{};
+  };
+  renewer_ = start_pulse(kRenewalGap, [this, request] { poller_.ask(run_, request); });
 }
 
 bool NodeQueue::may_change_soon() const {
   return std::ranges::any_of(entered_, [&](NodeId node) {
-    return answers_[node] && answers_[node]->occupant.kind == OccupantKind::kUndecided;
+    return answers_[node] && occupant(node).kind == OccupantKind::kUndecided;
   });
 }
 
@@ -112,9 +141,9 @@ std::string NodeQueue::shortage(const std::string& lack) const {
   std::map<std::string, std::vector<std::string>> names_by_reason;
   for (const NodeId node : entered_) {
     if (now[node] == NodeState::kFree) continue;
-    std::string reason = now[node] == NodeState::kSilent ? "no answer" : "out of service for a drain";
-    if (now[node] == NodeState::kTaken && answers_[node]->occupant.run != 0) {
-      const auto& [kind, run, label] = answers_[node]->occupant;
+    std::string reason = answers_[node] ? "out of service for a drain" : "no answer";
+    if (now[node] == NodeState::kTaken && occupant(node).run != 0) {
+      const auto& [kind, run, label] = occupant(node);
       reason = fmt::format("another run {} (its id is {}){}{}", doing(kind), layout::run_folder(run),
                            label.started.empty() ? "" : ", ", describe(label));
     }

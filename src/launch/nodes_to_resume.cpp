@@ -46,15 +46,23 @@ std::unique_ptr<NodeQueue> take_nodes_to_resume(RunFolder& folder, const std::ve
   const std::shared_ptr<const Setup> setup = folder.without(gone).setup();
   const Bytes key = read_key(folder.key_file());
   auto queue = std::make_unique<NodeQueue>(setup->nodes, key, setup->id, setup->label);
-  if (queue->is_running()) return nullptr;
+  if (gone.empty() && queue->is_running()) return nullptr;
   const std::vector<NodeId> needed = needed_nodes(*setup, queue->states(), key);
   queue->enter(needed);
-  const NodeChoice choice = queue->take(std::bind_front(choose_to_resume, std::cref(*setup), needed), wait);
+  const auto choose = [&](const std::vector<NodeState>& states) {
+    NodeChoice choice = choose_to_resume(*setup, needed, states);
+    // It may need no node at all. But one that has lost its leader may be founded anew, and not on any node.
+    if (queue->is_running()) choice.lack.clear();
+    return choice;
+  };
+  const NodeChoice choice = queue->take(choose, wait);
   RunFolder::KeptOff kept_off;
   for (NodeId node = 0; const NodeState state : queue->states()) {
     const std::string& name = setup->nodes[node].name;
     if (state == NodeState::kOutOfService) kept_off.drained.push_back(name);
-    if (!std::ranges::binary_search(choice.nodes, node++)) kept_off.others.push_back(name);
+    // One that is silent now may yet turn out to hold a part of the run.
+    const bool chosen = std::ranges::binary_search(choice.nodes, node++);
+    if (!chosen && state != NodeState::kSilent) kept_off.others.push_back(name);
   }
   folder.keep_off(std::move(kept_off));
   return queue;

@@ -6,6 +6,7 @@
 
 #include <iostream>
 
+#include "base/printable.h"
 #include "client/reports/figures.h"
 #include "launch/this_machine.h"
 
@@ -89,7 +90,8 @@ ProgressLine::ProgressLine(const Setup& setup, const RunLog& log)
 std::string ProgressLine::describe(const Progress& progress, Tick tick, Nanos now) {
   if (progress.phase != Phase::kRunning) {
     marks_.clear();
-    return "building the modules";
+    if (progress.over() || progress.saved + kHealthySavingLag >= progress.hold) return "building the modules";
+    return fmt::format("catching up with the input log, saved {} of {}", progress.saved, progress.hold);
   }
   const Tick first = setup_.options.first_tick;
   std::string line = setup_.options.paced
@@ -112,7 +114,7 @@ std::string ProgressLine::describe(const Progress& progress, Tick tick, Nanos no
 
 void ProgressLine::update(const Progress& progress, Tick tick, const std::string& trouble, Nanos now) {
   next_ = now + (terminal_ ? kTerminalPeriod : kLinePeriod);
-  const std::string line = describe(progress, tick, now) + (trouble.empty() ? "" : "; " + trouble);
+  const std::string line = describe(progress, tick, now) + (trouble.empty() ? "" : "; " + printable(trouble));
   if (terminal_) {
     show(line);
   } else {
@@ -123,7 +125,7 @@ void ProgressLine::update(const Progress& progress, Tick tick, const std::string
 void ProgressLine::note(const std::string& text) {
   const std::string line = shown_;
   show("");
-  std::cerr << text + "\n";
+  std::cerr << printable_lines(text) + "\n";
   show(line);
   log_.record(text);
 }

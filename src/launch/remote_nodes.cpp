@@ -28,11 +28,8 @@ constexpr Nanos kTimeForAnothersLaunch = 2 * kSecond;
 void launch_together(const ClusterFile& cluster, std::span<const NodeId> nodes, Kind kind,
                      const std::vector<Presence>& before, Failures& failures) {
   std::optional<KeyOffer> key;
-  LaunchOrder order{.kind = kind};
-  if (kind == Kind::kStart) {
-    order.nodes = cluster.nodes;
-    order.ticket = key.emplace(cluster, nodes).ticket();
-  }
+  LaunchOrder order{.kind = kind, .nodes = cluster.nodes};
+  if (kind == Kind::kStart) order.ticket = key.emplace(cluster, nodes).ticket();
   std::map<NodeId, LaunchCommand> pending;
   for (const NodeId node : nodes) {
     order.pid = static_cast<pid_t>(before[node].pid);

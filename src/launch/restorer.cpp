@@ -5,9 +5,11 @@
 #include <random>
 #include <ranges>
 
+#include "base/background.h"
 #include "fork/recomputation.h"
 #include "launch/interrupts.h"
 #include "launch/this_machine.h"
+#include "protocol/list_file.h"
 
 namespace myelin {
 namespace {
@@ -18,18 +20,28 @@ constexpr Nanos kTimeForAnotherSurvey = 700 * kMillisecond;
 constexpr Nanos kTimeToTakeRestored = 60 * kSecond;
 
 // A holder if one is fit. The node joins the run again to load the module, so a member comes last.
-NodeId node_to_restore_on(const ClusterView& view, ModuleId module) {
+// An idle node does not know that its disk is full, which only a failed attempt shows.
+NodeId node_to_restore_on(const ClusterView& view, ModuleId module, const std::multiset<NodeId>& tried) {
   std::vector<NodeId> fit;
   for (NodeId node = 0; node < view.health().size(); ++node) {
     if (view.health()[node].up && view.nodes()[node].reachable) fit.push_back(node);
   }
   const auto cost = [&](NodeId node) {
     return std::tuple(!view.health()[node].trouble.empty(), view.progress().is_draining(node),
-                      view.placement().find(module, node) == nullptr,
+                      tried.count(node), view.placement().find(module, node) == nullptr,
                       node == view.placement().reserve(module), std::ranges::count(view.members(), node),
                       node == view.leader(), view.health()[node].copies.size());
   };
   return fit.empty() ? kNoNode : std::ranges::min(fit, {}, cost);
+}
+
+Restoration renumbered(Restoration order, std::span<const NodeSpec> from, std::span<const NodeSpec> to) {
+  for (NodeId& node : std::views::values(order.targets)) {
+    const std::string& name = from[node].name;
+    node = std::ranges::find(to, name, &NodeSpec::name) - to.begin();
+    if (node == to.size()) throw RunError("the run's folder lacks node " + name);
+  }
+  return order;
 }
 
 void check_memory_to_restore(const Setup& setup, const Restoration& order) {
@@ -64,13 +76,14 @@ std::optional<Restorer::Loss> Restorer::find_loss(const ClusterView& view, Modul
     with_a_past += copy->gap_to > view.setup().options.first_tick ? 1 : 0;
     if (reaches) loss.headway += copy->gap_from - copy->lists_lacking;
   }
-  // A holder that has outlived its twin may lack older files. If every node answers, it finds that out
-  // itself. With reserves, that is how the loss of both holders shows.
-  if (has_state && !view.setup().options.reserves &&
-      std::ranges::all_of(view.health().first(view.setup().own_nodes()), &NodeHealth::up))
-    return std::nullopt;
+  // A holder with the state may yet find its older files on any node.
   loss.certain &= !has_state;
-  if (loss.certain && with_a_past >= 2 && !includes_damage_ && !losses_.contains(module)) return std::nullopt;
+  loss.only_files =
+      has_state && std::ranges::all_of(view.health().first(view.setup().own_nodes()), &NodeHealth::up);
+  // Holders that are still checking their pages seem to have the state.
+  const auto known = losses_.find(module);
+  const bool attended = known != losses_.end() && (busy() || !known->second.only_files);
+  if (loss.certain && with_a_past >= 2 && !includes_damage_ && !attended) return std::nullopt;
   // Nothing is lost while the mark moves, though the holders' reports may trail it.
   if (!has_state) loss.headway = saved;
   return loss;
@@ -79,7 +92,10 @@ std::optional<Restorer::Loss> Restorer::find_loss(const ClusterView& view, Modul
 void Restorer::survey(const ClusterView& view, Nanos now) {
   std::map<ModuleId, Loss> found;
   const bool any_saved = view.progress().saved > view.setup().options.first_tick;
-  for (ModuleId module = 0; any_saved && module < view.placement().holders.size(); ++module) {
+  // Until the run has begun, the command may still be handing the lists out.
+  const bool has_begun = view.progress().phase == Phase::kRunning;
+  for (ModuleId module = 0; module < view.placement().holders.size(); ++module) {
+    if (!any_saved && !(has_begun && list_pieces(view.setup(), module) > 0)) continue;
     std::optional<Loss> loss = find_loss(view, module);
     if (!loss) continue;
     const auto known = losses_.find(module);
@@ -89,7 +105,11 @@ void Restorer::survey(const ClusterView& view, Nanos now) {
     found[module] = *loss;
   }
   losses_ = std::move(found);
-  if (losses_.empty()) failures_ = 0;
+  surveyed_at_ = now;
+  if (losses_.empty()) {
+    failures_ = 0;
+    tried_.clear();
+  }
   const auto overdue = [&](const Loss& loss) {
     return now - loss.since > (loss.certain ? kTimeForHoldersToCatchUp : kTimeForHoldersToReturn);
   };
@@ -122,21 +142,24 @@ void Restorer::begin(const ClusterView& view) {
   order_ = {.saved = view.progress().saved, .threads = default_threads(1)};
   std::vector<std::string> names;
   for (const ModuleId module : std::views::keys(losses_)) {
-    if ((order_.targets[module] = node_to_restore_on(view, module)) == kNoNode) return;
+    if ((order_.targets[module] = node_to_restore_on(view, module, tried_)) == kNoNode) return;
     names.push_back(view.setup().model.part_name(module));
   }
   subject_ = fmt::format("module{} {}", names.size() == 1 ? "" : "s", fmt::join(names, ", "));
-  news_.push_back(fmt::format("no node that answers has all of {}, so this command recomputes ticks {} to {}",
-                              subject_, view.setup().options.first_tick, order_.saved - 1));
+  const Tick first = view.setup().options.first_tick;
+  const std::string cause = "no node that answers has all of " + subject_;
+  news_.push_back(order_.saved > first ? fmt::format("{}, so this command recomputes ticks {} to {}", cause,
+                                                     first, order_.saved - 1)
+                                       : cause + ", so this command restores the synapse lists");
   called_off_ = false;
   percent_ = 0;
-  work_ = std::async(std::launch::async, [this, path = folder_.path(), id = folder_.setup()->id] {
+  work_ = in_background([this, path = folder_.path(), id = folder_.setup()->id, specs = view.specs()] {
     // It has the nodes that have joined since.
     const RunFolder present = RunFolder::open(path);
     if (present.setup()->id != id) throw RunError(path.string() + " now holds another run");
     check_memory_to_restore(*present.setup(), order_);
     restore_modules(
-        present, order_,
+        present, renumbered(order_, specs, present.setup()->nodes),
         [&](std::int64_t done, std::int64_t total) { percent_ = 100 * std::min(done, total) / total; },
         [&] { return called_off_ || interrupted(); });
   });
@@ -157,6 +180,7 @@ void Restorer::end_work(Nanos now) {
 void Restorer::fail(const std::string& cause, Nanos now) {
   news_.push_back(fmt::format("cannot recompute {}: {}", subject_, cause));
   ++failures_;
+  for (const NodeId node : std::views::values(order_.targets)) tried_.insert(node);
   announced_ = {};
   for (Loss& loss : std::views::values(losses_)) loss.since = now;
 }

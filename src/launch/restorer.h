@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <future>
+#include <set>
 
 #include "client/client.h"
 #include "fork/restoration.h"
@@ -22,6 +23,8 @@ class Restorer {
   // It is recomputing, or will if no holder returns.
   bool attends() const { return !losses_.empty() && failures_ < kMostFailures; }
   bool busy() const { return work_.valid() || !announced_.stored.empty(); }
+  bool computes() const { return work_.valid(); }
+  Nanos surveyed_at() const { return surveyed_at_; }
   // A loss has lasted for long enough that the nodes are told to wait.
   bool tells() const { return tells_; }
   // For the progress line, or empty.
@@ -32,6 +35,7 @@ class Restorer {
 
   struct Loss {
     bool certain = false;      // every holder has answered
+    bool only_files = false;   // a holder has the state, and every node answers
     std::int64_t headway = 0;  // changes while any holder is copying what it lacks
     Nanos since = 0;
   };
@@ -46,7 +50,9 @@ class Restorer {
   const RunFolder& folder_;
   bool includes_damage_ = false;
   std::map<ModuleId, Loss> losses_;
+  Nanos surveyed_at_ = INT64_MIN;
   int failures_ = 0;
+  std::multiset<NodeId> tried_;  // in those
   bool tells_ = false;
   std::vector<std::string> news_;
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "client/reports/diagnosis.h"
 #include "launch/interrupts.h"
 #include "launch/this_machine.h"
 
@@ -11,6 +10,8 @@ namespace {
 
 constexpr Nanos kTimeToTell = 2 * kSecond;
 constexpr Nanos kTimeToRepair = 10 * kSecond;
+constexpr Nanos kTimeToBeginCopying = 20 * kSecond;  // the repair first has to miss any node that is down
+constexpr Nanos kEndCheckGap = 250 * kMillisecond;
 constexpr Nanos kRepairStall = 2 * kSecond;
 
 void survey_now(Connection& connection) {
@@ -38,6 +39,10 @@ std::int64_t total_gap(const ClusterView& view) {
       gap += std::max<Tick>(copy.gap_to - copy.gap_from, 0) + copy.lists_lacking;
   }
   return gap;
+}
+
+bool is_unwell(const NodeView& node) {
+  return !node.reachable || !node.status || !node.status->trouble.empty();
 }
 
 }  // namespace
@@ -69,25 +74,29 @@ void await_repairs(Connection& connection) {
   connection.wait_until(done, kTimeToRepair);
 }
 
-bool short_of_copies(Connection& connection) {
+Lack find_lack(Connection& connection, Nanos reading_time, Awaited awaited) {
   survey_now(connection);
-  bool is_short = false;
-  const auto counted = [&](const ClusterView& view) {
-    if (view.health().empty()) return impatient();
-    std::vector<NodeHealth> health(view.health().begin(), view.health().end());
-    // The leader takes a while to miss a node.
-    for (NodeId node = 0; node < health.size(); ++node) {
-      if (!view.nodes()[node].reachable && view.nodes()[node].disconnections > 0) health[node].up = false;
-    }
-    const auto thin = [](const ModuleHealth& module) { return !module.thin.empty(); };
-    const auto has_log = [&](NodeId node) { return health[node].up && health[node].log_gap == 0; };
-    is_short =
-        std::ranges::any_of(diagnose(view.setup_with_all_nodes(), health, view.progress().saved), thin) ||
-        std::ranges::count_if(view.members(), has_log) < 2;
-    return true;
-  };
-  connection.wait_until(counted, kTimeToTell);
-  return is_short;
+  std::int64_t files = -1;
+  bool looked_twice = false;
+  for (Nanos moved = 0;;
+       connection.wait_until([](const ClusterView&) { return impatient(); }, kEndCheckGap)) {
+    const ClusterView view = connection.session().change([](Client& client) { return client.cluster(); });
+    const Setup& setup = view.setup_with_all_nodes();
+    const RecordCheck check = check_record(setup, connection.session(), reading_time);
+    Lack lack{check.loss(setup.model)};
+    // A chunk may have been written between the listing of a disk and the reading of its log.
+    if (!lack.loss.empty() && !std::exchange(looked_twice, true)) continue;
+    const bool lacks_snapshots = awaited.snapshots && !check.thin_snapshots.empty();
+    if (lacks_snapshots) lack.single_copy = check.thin_snapshots.front();
+    // Where all nodes are well, the repair's count is only a moment behind.
+    const bool uncounted = check.thin_for_repair && std::ranges::any_of(view.nodes(), is_unwell);
+    if (!check.shortages.empty() || check.thin_states || uncounted)
+      lack.single_copy = "some saved ticks have only one copy for now; `myelin verify` lists them";
+    if (check.files > files) moved = monotonic_now();
+    files = std::max(files, check.files);
+    const bool waits = lack.loss.empty() ? lacks_snapshots : awaited.lost_parts;
+    if (!waits || impatient() || monotonic_now() > moved + kTimeToBeginCopying) return lack;
+  }
 }
 
 }  // namespace myelin

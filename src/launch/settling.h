@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/connection.h"
+#include "client/repair/record_check.h"
 
 namespace myelin {
 
@@ -11,7 +12,18 @@ void await_all_told(Connection& connection);
 // While nodes are copying the parts of the record that they lack, and getting on with it.
 void await_repairs(Connection& connection);
 
-// Whether the leader counts fewer than two copies of some saved ticks or entries.
-bool short_of_copies(Connection& connection);
+// What the disks lack of a run that has ended.
+struct Lack {
+  std::string loss;         // as RecordCheck::loss()
+  std::string single_copy;  // a line for the user
+};
+
+struct Awaited {
+  bool snapshots = false;   // their second copies, which saving does not wait for
+  bool lost_parts = false;  // a node that is restarting may have them
+};
+
+// It looks again for as long as something awaited is lacking, and the nodes get on with it.
+Lack find_lack(Connection& connection, Nanos reading_time, Awaited awaited);
 
 }  // namespace myelin

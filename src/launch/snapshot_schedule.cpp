@@ -3,6 +3,8 @@
 #include <map>
 #include <numeric>
 
+#include "model/projection_change.h"
+
 namespace myelin {
 namespace {
 
@@ -15,12 +17,28 @@ constexpr Tick kHourTicks = 3'600'000;
 // Each is a file for each module, which checks and repairs have to look at.
 constexpr double kMostUnaskedSnapshots = 512;
 
+// An intervention may set any of these weights, which are part of the state from then on.
+double settable_bytes(const Model& model, const Part& part) {
+  const auto can_set = [&](const Sensor& sensor) {
+    return sensor.takes_interventions() && sensor.to.module == part.module;
+  };
+  if (std::ranges::none_of(model.sensors, can_set)) return 0;
+  double synapses = 0;
+  for (const Projection& projection : model.projections) {
+    if (projection.to.module == part.module && !projection.learns() &&
+        projection.synapses() <= kMostSetSynapses)
+      synapses += projection.synapses() * clipped(projection.to, part.neurons).size() / projection.to.size();
+  }
+  return sizeof(float) * synapses;
+}
+
 // A copy's memory has its state and two chunks of blocks. A snapshot in pages has up to ten.
 double snapshot_bytes_at_most(const Setup& setup, ModuleId part, const ModuleCost& cost) {
   const bool learns = std::ranges::any_of(setup.model.projections, [&](const Projection& projection) {
     return projection.learns() && projection.to.module == setup.model.part(part).module;
   });
-  return cost.bytes + (learns ? 4 * cost.tail_bytes : 0);
+  return cost.bytes + (learns ? 4 * cost.tail_bytes : 0) +
+         settable_bytes(setup.model, setup.model.part(part));
 }
 
 // After the first hour the gaps grow with the run's age, since its end may be only a way of saying never.

@@ -5,14 +5,15 @@
 #include "base/errors.h"
 #include "base/members.h"
 #include "base/text.h"
-#include "client/cluster/archive_survey.h"
 #include "client/cluster/key_file.h"
+#include "client/cluster/unheard_leader.h"
 #include "client/folder/run_hints.h"
 #include "client/repair/given_up.h"
 #include "client/reports/figures.h"
 #include "launch/interrupts.h"
 #include "launch/settling.h"
 #include "launch/this_machine.h"
+#include "launch/withdrawal.h"
 #include "platform/posix/posix_files.h"
 
 namespace myelin {
@@ -28,6 +29,7 @@ constexpr int kTripsToLead = 50;  // under --link-delay, with elections that are
 constexpr Nanos kTimeToSaveSteps = kSecond;
 constexpr Nanos kTimeToStop = 5 * kSecond;
 constexpr Nanos kClientGrace = 3 * kSecond;
+constexpr Nanos kTimeToReportLoss = kSecond;  // for a holder, once a check has shown it
 constexpr std::size_t kQuorum = 2;
 
 const Nanos kCommandStarted = monotonic_now();
@@ -118,8 +120,7 @@ bool Supervisor::run(std::function<void()> on_root) {
   if (progress.over()) await_all_told(connection_);
   // A cluster's nodes go on repairing after the command has ended.
   if (progress.phase == Phase::kFinished && folder_.manifest().local) await_repairs(connection_);
-  if (progress.over() && short_of_copies(connection_))
-    line_.note("some saved ticks have only one copy for now; `myelin verify` lists them");
+  const std::string loss = secure_record();
   if (progress.over()) await_notes(connection_);
   if (!withdrawn_) print_notes();
   processes_.end(progress.over() ? kClientGrace : 0);
@@ -130,6 +131,13 @@ bool Supervisor::run(std::function<void()> on_root) {
     throw RunError(fmt::format("the run failed with {} ticks saved: {}", ticks, progress.failure));
   }
   const bool complete = progress.saved >= end_;
+  if (!loss.empty()) {
+    log_.record(loss);
+    throw RunError(
+        fmt::format("the run ended with {} ticks saved, but its record is not whole: {}. Start any nodes "
+                    "that are down. `myelin resume` recomputes a module's lost ticks",
+                    ticks, loss));
+  }
   if (complete) {
     line_.note(summary(progress, setup_));
   } else if (!took_root_) {
@@ -157,7 +165,9 @@ void Supervisor::follow() {
   while (!interrupted()) {
     // A resumed run's clients would see the old run's end, and leave.
     const bool with_clients = mode_ == Mode::kFound || (under_way_ && !last_.progress.over());
-    for (const std::string& news : processes_.tend(last_.progress.saved, with_clients)) {
+    // In a cluster's outage each would fail at its start, and be taken for one that keeps dying.
+    const bool in_outage = !folder_.manifest().local && under_way_ && !last_.led && !last_.saves_anyway;
+    for (const std::string& news : processes_.tend(last_.progress.saved, with_clients && !in_outage)) {
       line_.note(news);
     }
     look();
@@ -173,18 +183,43 @@ void Supervisor::follow() {
     remember_nodes();
     restore();
     saw_it_going_ |= under_way_ && !last_.progress.over();
-    // A run that had finished before is resumed for the sake of its record. Reserves may finish one without
-    // it.
-    const bool lacks_record = mode_ == Mode::kResume && !saw_it_going_
-                                  ? restorer_.attends()
-                                  : setup_.options.reserves && restorer_.tells();
-    const bool restores = lacks_record && last_.progress.phase == Phase::kFinished && !last_.called_off &&
-                          (last_.led || restorer_.busy());
-    if (under_way_ && last_.progress.over() && !restores) return;
+    if (last_.led) led_at_ = looked_at_;
+    if (under_way_ && last_.progress.over() && !awaits_record()) return;
     if (under_way_ && last_.led && monotonic_now() >= next_mark_) remember_mark();
     print_notes();
     report();
   }
+}
+
+// Whether the command stays with a run that is over, to recompute what that has lost.
+bool Supervisor::awaits_record() const {
+  if (last_.progress.phase != Phase::kFinished || last_.called_off) return false;
+  // Its nodes may have gone to another run.
+  if (!last_.led && (!restorer_.busy() || looked_at_ > led_at_ + kTimeToReach)) return restorer_.computes();
+  if (loss_found_at_)
+    return restorer_.attends() || restorer_.surveyed_at() < *loss_found_at_ + kTimeToReportLoss;
+  // A run that had finished before is resumed for the sake of its record.
+  return mode_ == Mode::kResume && !saw_it_going_ ? restorer_.attends() : restorer_.tells();
+}
+
+// The leader knows only what the holders believe, so the disks have the last word. Gives what stays lost.
+std::string Supervisor::secure_record() {
+  const bool complete = last_.progress.saved >= end_;
+  if (last_.progress.phase != Phase::kFinished || withdrawn_ || !(complete || (last_.led && !impatient())))
+    return {};
+  const Nanos reading_time = complete && mode_ == Mode::kResume && !saw_it_going_ ? kNever : kBriefCheck;
+  // Those of a local run are copied once its nodes have ended.
+  Awaited awaited{.snapshots = !folder_.manifest().local};
+  Lack lack = find_lack(connection_, reading_time, awaited);
+  if (!lack.loss.empty() && complete) {
+    loss_found_at_ = monotonic_now();
+    restorer_.include_damage();
+    follow();
+    awaited.lost_parts = !interrupted();
+    lack = find_lack(connection_, reading_time, awaited);
+  }
+  if (lack.loss.empty() && !lack.single_copy.empty()) line_.note(lack.single_copy);
+  return lack.loss;
 }
 
 void Supervisor::look() {
@@ -205,10 +240,16 @@ void Supervisor::look() {
     if (last_.led) {
       const Progress& leaders = view.nodes()[view.leader()].status->progress;
       if (leaders.over() && leaders.clock == last_.progress.clock) last_.progress = leaders;
+      if (leaders.clock == last_.progress.clock) last_.leaders_saved = leaders.saved;
+      last_.leader_asked = view.nodes()[view.leader()].status->request_sent;
     }
     last_.held_up =
         !last_.led || last_.progress.reopening || (last_.progress.over() ? !under_way_ : !last_.clocked);
-    if (last_.held_up) last_.absent = absent_members(view);
+    if (last_.progress.clock != first_seen_.clock) first_seen_ = {last_.progress.clock, last_.progress.saved};
+    const bool plays_sealed_ticks = last_.clocked && last_.progress.saved > first_seen_.saved &&
+                                    last_.progress.saved + kBlockTicks <= last_.progress.hold;
+    last_.saves_anyway = plays_sealed_ticks || has_unheard_leader(view, monotonic_now());
+    if (last_.held_up || (mode_ == Mode::kResume && !under_way_)) last_.absent = absent_members(view);
     last_.nodes_reachable = std::ranges::count(view.nodes(), true, &NodeView::reachable);
     for (const NodeId member : view.members()) {
       const NodeView& node = view.nodes()[member];
@@ -237,7 +278,7 @@ void Supervisor::look() {
       const std::string& name = setup_.nodes[node].name;
       if (opened->disk_failed) {
         last_.disk_errors += fmt::format("\n  {}: {}", name, opened->refusal);
-      } else {
+      } else if (std::ranges::count(attempt_.gone, name) == 0) {
         last_.refusal = fmt::format("node {} refuses the run: {}", name, opened->refusal);
       }
     }
@@ -301,9 +342,10 @@ void Supervisor::check_going() {
     throw NeedsFounding("no holder that answers has a module's state, so the other nodes are asked for it",
                         {attempt_.gone, true, last_.nodes_reachable});
   }
-  const std::string reason = outage_.reason_to_give_up(
-      {last_.led && last_.absent.empty(), last_.members_without_log, restorer_.busy() ? "" : stranded_},
-      monotonic_now());
+  const std::string reason =
+      outage_.reason_to_give_up({last_.saves_anyway || (last_.led && last_.absent.empty()),
+                                 last_.members_without_log, restorer_.busy() ? "" : stranded_},
+                                monotonic_now());
   // A cluster's run goes on waiting for its nodes, as when the command is killed.
   left_waiting_ = !reason.empty() && !folder_.manifest().local;
   if (!reason.empty()) throw RunError(reason);
@@ -315,11 +357,12 @@ void Supervisor::steer() {
   const auto resume = [&] {
     order({.after_clock = progress.clock, .end = end_, .even_if_over = progress.over()});
   };
+  if (!last_.halted) leader_lags_since_ = kNever;
   if (!last_.led) return;
   if (noted_clock_ == 0) noted_clock_ = progress.clock;
   if (last_.halted) {
     check_not_past(setup_, progress, end_);
-    return resume();
+    return leader_has_all_seen() ? resume() : void();
   }
   // A leader without a clock takes a moment to find that nobody else has one.
   if (under_way_ || !(last_.clocked || progress.over())) return;
@@ -332,10 +375,24 @@ void Supervisor::steer() {
     remember_end();
   } else if (progress.over()) {
     resume();
-  } else {
-    // A cluster is still running it, towards another end.
+  } else if (last_.absent.size() != 1 || std::ranges::count(attempt_.gone, last_.absent.front()) > 0) {
+    // A cluster is still running it, towards another end. It goes on if the resume is going to be refused.
     connection_.with_client([](Client& client) { client.commands().stop(); });
   }
+}
+
+// Of a halted run. After the loss of two disks, a node that is away may have ticks from samples that the log
+// now lacks, and only a founding has it set those aside.
+bool Supervisor::leader_has_all_seen() {
+  const bool lags = !setup_.model.sensors.empty() && last_.leaders_saved < last_.progress.saved;
+  leader_lags_since_ = lags ? std::min(leader_lags_since_, monotonic_now()) : kNever;
+  // Its last answer may be older than another node's.
+  if (last_.leader_asked <= leader_lags_since_) return !lags;
+  left_waiting_ = true;
+  remember_mark();
+  throw NeedsFounding(fmt::format("the input log has come back without the saved ticks {} to {}",
+                                  last_.leaders_saved, last_.progress.saved - 1),
+                      attempt_);
 }
 
 // A member that answered a moment ago may have gone since, or may be unable to write.
@@ -436,12 +493,15 @@ void Supervisor::withdraw() {
   withdrawn_ = true;
   const bool may_begin = last_.members_asked >= kQuorum;
   if (!last_.may_have_setup && !may_begin) return;
-  const bool erased =
-      !impatient() && ArchiveSurvey(setup_.nodes, read_key(folder_.key_file())).erase(setup_.id) >= kQuorum;
-  if (erased || !may_begin) return;
+  const Withdrawal outcome = impatient()
+                                 ? Withdrawal::kUnknown
+                                 : withdraw_from_nodes(setup_, read_key(folder_.key_file()), may_begin);
+  const bool begun = outcome == Withdrawal::kHasBegun;
+  if (outcome == Withdrawal::kErased || (!begun && !may_begin)) return;
   took_root_ = true;
   on_root_();
-  line_.note("the nodes may begin the run yet, so its folder stays for `myelin stop`");
+  line_.note(fmt::format("the nodes {}, so its folder stays for `myelin stop`",
+                         begun ? "have begun the run" : "may begin the run yet"));
 }
 
 void Supervisor::restore() {
@@ -468,8 +528,8 @@ void Supervisor::report() {
     given_up = describe_given_up(view);
   });
   if (under_way_ && (!folder_.manifest().local || last_.any_disk_failed)) {
-    if (const std::string advice =
-            outage_.advice(!last_.held_up, last_.absent, resume_line(folder_, attempt_.gone, end_), now);
+    if (const std::string advice = outage_.advice(last_.saves_anyway || !last_.held_up, last_.absent,
+                                                  resume_line(folder_, attempt_.gone, end_), now);
         !advice.empty())
       line_.note(advice);
   }

@@ -42,10 +42,13 @@ class Supervisor {
   struct Look {
     Progress progress;
     bool led = false;
+    bool saves_anyway = false;  // though the leader or a member does not answer this command
     bool halted = false;
     bool saves_steps = false;
     bool called_off = false;
-    bool clocked = false;  // the leader knows the time
+    bool clocked = false;           // the leader knows the time
+    Tick leaders_saved = kMaxTick;  // by its own word, if that is of the same clock
+    Nanos leader_asked = 0;         // for that word
     std::size_t members_reachable = 0;
     std::size_t members_opening = 0;  // or still being dialled
     std::size_t members_asked = 0;    // that may have been told to open it, and have not refused
@@ -63,11 +66,14 @@ class Supervisor {
 
   void claim_nodes();
   void follow();
+  bool awaits_record() const;
+  std::string secure_record();
   void look();
   void discount_own_pause();
   void check_start();
   void check_going();
   void steer();
+  bool leader_has_all_seen();
   void check_members();
   void order(const msg::Resume& resume);
   void remember_end();
@@ -90,17 +96,24 @@ class Supervisor {
   RunLog log_{folder_};
   ProgressLine line_{setup_, log_};
   Nanos began_;
+  struct {
+    std::uint64_t clock = 0;
+    Tick saved = 0;
+  } first_seen_;   // under the run's present clock
   Nanos hopeful_;  // when there was last a reason to expect a leader
   Nanos looked_at_ = began_;
   OutageWatch outage_;
   Restorer restorer_{folder_};
   bool saw_it_going_ = false;
+  std::optional<Nanos> loss_found_at_;  // on the disks of the finished run
+  Nanos led_at_ = began_;
   bool left_waiting_ = false;
   Look last_;
   const CallOffWatch* stops_ = nullptr;
   bool called_off_ = false;
   Attempt attempt_;
   Nanos absent_since_ = kNever;
+  Nanos leader_lags_since_ = kNever;
   bool lacks_state_ = false;  // of a module, on every holder that is up
   bool under_way_ = false;    // the log has taken on this command's end
   std::optional<msg::Resume> ordered_;

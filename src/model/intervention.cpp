@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "model/cells.h"
+#include "model/whole_ticks.h"
 #include "model/wiring.h"
 #include "model/wording.h"
 
@@ -136,6 +137,13 @@ std::string fault_in(const Intervention& intervention, const Model& model) {
   if (intervention.step != 0) return "a lesion begins with its tick";
   const Tick duration = intervention.duration.value_or(0);
   return duration < 0 || duration > limits::kTick ? "a lesion cannot end before it begins" : "";
+}
+
+void snap_times(Intervention& intervention, const Model& model) {
+  const auto is_built_in = [&](NeuronRange range) {
+    return !population_of(model.modules[intervention.group.module], range.first).own;
+  };
+  if (std::ranges::any_of(intervention.group.ranges, is_built_in)) snap_times(intervention.values);
 }
 
 std::string describe(const Intervention& intervention, const Model& model) {

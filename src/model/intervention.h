@@ -34,6 +34,9 @@ Group picked(const Group& group, std::span<const std::int64_t> indices);
 
 // What is wrong with it. Empty if nothing is.
 std::string fault_in(const Intervention& intervention, const Model& model);
+// As in whole_ticks.h, for one without a fault. Own cells have no times, whatever their parameters are
+// called.
+void snap_times(Intervention& intervention, const Model& model);
 // Such as "set v1.exc[0:10] i_offset=0.5" or "silence v1.inh for 200".
 std::string describe(const Intervention& intervention, const Model& model);
 

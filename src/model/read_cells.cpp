@@ -9,6 +9,7 @@
 #include "model/equations/library.h"
 #include "model/equations/methods.h"
 #include "model/read_module.h"
+#include "model/steps.h"
 #include "model/wording.h"
 
 namespace myelin {
@@ -60,7 +61,7 @@ void read_firing(const Field& table, equations::CellBuilder& builder) {
   }
 }
 
-std::shared_ptr<const equations::OwnCell> read_own_cell(const Field& table) try {
+std::shared_ptr<const equations::OwnCell> read_own_cell(const Field& table, std::size_t& node_visits) try {
   equations::CellBuilder builder(read_parameter_names(table), table.at("equations").text());
   read_firing(table, builder);
   if (const auto each_step = table.find("each_step")) builder.set_each_step(each_step->text());
@@ -77,6 +78,10 @@ std::shared_ptr<const equations::OwnCell> read_own_cell(const Field& table) try 
   if (const auto field = table.find("method"))
     method = static_cast<equations::Method>(field->index_among(equations::kMethods, "method"));
   auto cell = std::make_shared<equations::OwnCell>(builder.finish(method));
+  if ((node_visits += builder.node_visits()) > limits::kOwnCellNodeVisits) {
+    table.fail(past_limit(limits::kOwnCellNodeVisits,
+                          "for the operations that reading all of a model's cells goes through"));
+  }
   cell->name = table.at("name").name();
   for (const Field& receptor : entries_at(table, "receptors", equations::kMostReceptors)) {
     if (!limits::is_valid_name(receptor.label()))
@@ -98,7 +103,7 @@ CellReader::CellReader(const std::vector<Field>& tables) {
     const Field name = table.at("name");
     if (std::ranges::count(cell_specs(), name.name(), &CellSpec::name) != 0)
       name.fail(fmt::format("\"{}\" is the name of a built-in cell", name.text()));
-    defined_.emplace(name.text(), Defined{table, read_own_cell(table)});
+    defined_.emplace(name.text(), Defined{table, read_own_cell(table, node_visits_)});
   }
   // The model's own come first, so that the library can grow without changing any model.
   static const toml::table library = parse_toml(equations::library_text(), "the library of cells");
@@ -115,12 +120,16 @@ std::optional<Field> CellReader::read(const Field& name, std::uint32_t steps, Po
     return std::nullopt;
   }
   auto& [table, cell] = found->second;
-  if (!cell) cell = read_own_cell(table);
-  if ((nodes_ += cell->nodes.size()) > limits::kOwnCellNodes)
+  if (!cell) cell = read_own_cell(table, node_visits_);
+  // The exact solution has a term for each pair of variables.
+  const std::size_t pairs =
+      cell->method == equations::Method::kExact ? cell->variables.size() * cell->variables.size() : 0;
+  if ((nodes_ += std::max(cell->nodes.size(), pairs)) > limits::kOwnCellNodes)
     name.fail(past_limit(limits::kOwnCellNodes,
                          "operations in a model, where a cell counts once for each population"));
-  if (const auto longest = table.find("max_step");
-      longest && 1.0 / steps > longest->number(limits::kPositive))
+  if (const auto longest = table.find("max_step"); longest &&
+                                                   1.0 / steps > longest->number(limits::kPositive) &&
+                                                   whole_steps(longest->number(), steps) != 1)
     name.fail(fmt::format("the cell \"{}\" needs a step of at most {} ms", cell->name, longest->number()));
   population.cell = kind_of(*cell);
   population.own = cell;

@@ -24,6 +24,7 @@ class CellReader {
 
   std::map<std::string_view, Defined> defined_;
   std::size_t nodes_ = 0;
+  std::size_t node_visits_ = 0;
 };
 
 // `given` is the key `receptor` of the table, if it has one.

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <ranges>
 
+#include "model/pynn_signs.h"
 #include "model/read_module.h"
 #include "model/read_plasticity.h"
 #include "model/read_times.h"
@@ -85,7 +86,8 @@ SynapseList read_list(const Field& field, const ListBounds& bounds) {
   return sort_by_source({std::move(listed)});
 }
 
-SynapseList read_file(const Field& field, const std::filesystem::path& folder, const ListBounds& bounds) {
+void read_file(const Field& field, const std::filesystem::path& folder, const ListBounds& bounds,
+               const ModuleSpec& target, Projection& projection) {
   const std::filesystem::path path = folder / field.text();
   const auto refuse = [&](std::string_view cause) {
     field.fail(fmt::format("cannot read the synapse file {} ({}): {}", in_quotes(field.text()),
@@ -97,11 +99,15 @@ SynapseList read_file(const Field& field, const std::filesystem::path& folder, c
   if (bytes > limits::kSynapseFileBytes) refuse(past_limit(limits::kSynapseFileBytes >> 30U, "GiB"));
   std::ifstream in(path, std::ios::binary);
   if (!in) refuse(std::generic_category().message(errno));
-  return read_synapse_file(in, path.string(), bounds);
+  std::optional<PynnRemark> remark;
+  projection.list = read_synapse_file(in, path.string(), bounds, &remark);
+  if (!remark) return;
+  if (const auto doubt = convert_pynn_signs(*remark, target, projection))
+    field.fail(fmt::format("the synapse file {} {}", in_quotes(field.text()), *doubt));
 }
 
 void read_listed(const Field& table, const std::filesystem::path& folder, std::size_t most_rows,
-                 const DelayBounds& delays, Projection& projection) {
+                 const DelayBounds& delays, const ModuleSpec& target, Projection& projection) {
   for (const std::string_view key : {"weight", "delay"}) {
     if (const auto unused = table.find(key)) {
       unused->fail(fmt::format("{0} would have no effect: each listed synapse has its own {0}", key));
@@ -109,8 +115,11 @@ void read_listed(const Field& table, const std::filesystem::path& folder, std::s
   }
   const Field connect = table.at("connect");
   const ListBounds bounds{projection.from.size(), projection.to.size(), most_rows, delays};
-  const std::optional<Field> file = connect.find("file");
-  projection.list = file ? read_file(*file, folder, bounds) : read_list(connect.at("list"), bounds);
+  if (const std::optional<Field> file = connect.find("file")) {
+    read_file(*file, folder, bounds, target, projection);
+  } else {
+    projection.list = read_list(connect.at("list"), bounds);
+  }
   // Without synapses, nobody should have to wait for this projection.
   projection.min_delay = projection.max_delay = delays.most();
   if (projection.list.size() == 0) return;
@@ -148,7 +157,7 @@ std::vector<Projection> read_projections(const Field& root, const std::vector<Se
     }
     const DelayBounds delays = delay_bounds(groups.modules(), projection.from, projection.to);
     if (projection.rule == Rule::kList) {
-      read_listed(table, folder, rows_left, delays, projection);
+      read_listed(table, folder, rows_left, delays, groups.modules()[projection.to.module], projection);
       rows_left -= projection.list.size();
     } else {
       read_drawn(table, delays, projection);

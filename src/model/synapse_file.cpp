@@ -83,7 +83,6 @@ class Rows {
   void adopt(const Dialect& dialect) {
     delimiter_ = dialect.delimiter;
     named_ = dialect.has_header;
-    sign_ = dialect.inhibitory ? -1 : 1;
     if (dialect.may_number_columns)
       fail("the row 0 1 2 3 may be a header or a synapse: begin the file with source target weight delay");
     if (dialect.may_have_index)
@@ -246,7 +245,7 @@ class Rows {
     doubts_[kDecimalComma].uneven |= fields_ != header_fields_;
     labelled_with_hash_ ? note(kHash) : void(doubts_[kHash].uneven = true);
     if (rows_.size() == rows_left_) fail(past_limit(limits::kListedSynapses, "listed synapses in a model"));
-    rows_.emplace_back(values_[kSource], values_[kTarget], sign_ * values_[kWeight], values_[kDelay]);
+    rows_.emplace_back(values_[kSource], values_[kTarget], values_[kWeight], values_[kDelay]);
   }
 
   std::string_view first_missing() const {
@@ -262,7 +261,6 @@ class Rows {
   bool header_read_ = false;
   bool named_ = true;
   char delimiter_ = ',';
-  double sign_ = 1;
   std::size_t header_fields_ = 0;
   bool indexed_ = true;  // the first column is pandas' index, which seldom has a name
   std::optional<std::size_t> projection_column_;
@@ -401,7 +399,8 @@ class Ahead {
 
 }  // namespace
 
-SynapseList read_synapse_file(std::istream& in, const std::string& name, const ListBounds& bounds) {
+SynapseList read_synapse_file(std::istream& in, const std::string& name, const ListBounds& bounds,
+                              std::optional<PynnRemark>* remark) {
   Rows rows(name, bounds);
   std::string rest;
   RowText first = next_piece(in, rest);
@@ -409,6 +408,7 @@ SynapseList read_synapse_file(std::istream& in, const std::string& name, const L
   if (first.text.starts_with("\xEF\xBB\xBF")) first.text.erase(0, 3);
   const Dialect dialect = normalize_header(first.text);
   rows.adopt(dialect);
+  if (remark != nullptr) *remark = dialect.remark;
   if (!in.bad()) parse(std::move(first), dialect, rows);
   while (in && !rows.header_read()) parse(next_piece(in, rest), dialect, rows);
 

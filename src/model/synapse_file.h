@@ -4,6 +4,7 @@
 #include <istream>
 
 #include "model/delays.h"
+#include "model/synapse_header.h"
 
 namespace myelin {
 
@@ -14,7 +15,8 @@ struct ListBounds {
   DelayBounds delays;
 };
 
-// Throws InputError, as "NAME:LINE: cause".
-SynapseList read_synapse_file(std::istream& in, const std::string& name, const ListBounds& bounds);
+// The weights are as the file has them, whatever its `remark`. Throws InputError, as "NAME:LINE: cause".
+SynapseList read_synapse_file(std::istream& in, const std::string& name, const ListBounds& bounds,
+                              std::optional<PynnRemark>* remark = nullptr);
 
 }  // namespace myelin

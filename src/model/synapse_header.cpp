@@ -149,7 +149,10 @@ Dialect normalize_header(std::string& text) {
   Dialect dialect{.names = pynn ? pynn_columns(header) : words_in(header)};
   if (pynn) {
     dialect.pynn_header = words_in(header);
-    dialect.inhibitory = words_in(remark_of(header)) == std::vector<std::string>{"inhibitory"};
+    const std::string remark = fmt::to_string(fmt::join(words_in(remark_of(header)), " "));
+    dialect.remark = remark == "inhibitory"   ? PynnRemark::kInhibitory
+                     : remark == "excitatory" ? PynnRemark::kExcitatory
+                                              : PynnRemark::kNone;
   }
   if (commented && (pynn || delimiter == ' ' || (!row.empty() && row.find(delimiter) == kNone))) {
     // NumPy writes the header as it was given, whatever separates the numbers.

@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/errors.h"
+#include "base/printable.h"
 #include "model/whole_ticks.h"
 #include "model/wording.h"
 
@@ -110,7 +111,7 @@ void Field::fail_in_line(std::size_t line, std::string_view cause) const {
 }
 
 void Field::must_be(std::string_view wanted) const {
-  fail(fmt::format("{} must be {}, not {}", label_, wanted, described(*node_)));
+  fail(fmt::format("{} must be {}, not {}", printable(label_), wanted, described(*node_)));
 }
 
 bool Field::boolean() const {

@@ -32,7 +32,17 @@ msg::Occupant Availability::occupant() const {
   return found;
 }
 
+// A node that is still reading which run it is in must not pass for free.
+bool Availability::can_answer(RunId run, const msg::NodeRequest& request) const {
+  const bool may_find_a_run = current_.joining() && current_.participant() == nullptr &&
+                              current_.occupant().kind == msg::Occupant::Kind::kNone && !host_.disk_hangs();
+  const bool seeks_nodes = run != 0 && std::holds_alternative<msg::Enqueue>(request.content);
+  return !mark_.awaited() && !(may_find_a_run && seeks_nodes);
+}
+
 void Availability::answer(Peer command, RunId run, const msg::NodeRequest& request) {
+  if (!can_answer(run, request)) return void(deferred_[command] = {run, request});
+  deferred_.erase(command);
   msg::Occupancy answer{.serial = request.serial};
   msg::Enqueue place;
   std::visit(Overloaded{
@@ -55,52 +65,61 @@ void Availability::answer(Peer command, RunId run, const msg::NodeRequest& reque
     answer.departure.done = current_.open().run == 0 && !current_.joining() && !queue_.is_held(host_.now());
     answer.occupant = std::move(ahead);
   }
+  answer.open_run = current_.open_run();
+  answer.nodes_known = identity_.names.size();
   answer.last_ticket = queue_.last_ticket();
   if (run == 0) answer.waiting = queue_.waiting();
-  answer.service = service_;
+  if (host_.disk_hangs()) answer.disk_trouble = msg::kHungDisk;
+  answer.service = service();
+  answer.service_is_stored = mark_.is_stored();
+  answer.storing_error = mark_.error();
   host_.send(command, Channel::kUrgent, encode_envelope({run, std::move(answer)}));
+}
+
+Availability::Service Availability::service() const {
+  if (mark_.is_set()) return Service::kDrained;
+  return drainer_ ? Service::kDraining : Service::kInService;
+}
+
+void Availability::follow_service() {
+  current_.set_draining(!in_service());
+  archive_.set_draining(!in_service());
 }
 
 void Availability::obey(Peer command, const msg::Drain& drain) {
   if (drain.step == msg::Drain::Step::kUndo) {
-    service_ = Service::kInService;
-  } else if (service_ == Service::kInService) {
-    if (drain.step == msg::Drain::Step::kBegin) service_ = Service::kDraining;
-  } else if (drain.step == msg::Drain::Step::kFinish) {
-    service_ = Service::kDrained;
+    drainer_.reset();
+    mark_.set(false);
+  } else if (!in_service() || drain.step == msg::Drain::Step::kBegin) {
+    drainer_ = command;
+    if (drain.step == msg::Drain::Step::kFinish) mark_.set(true);
   }
-  drainer_ = command;
-  current_.set_draining(service_ != Service::kInService);
-  archive_.set_draining(service_ != Service::kInService);
+  follow_service();
 }
 
 void Availability::disconnected(Peer peer) {
   queue_.disconnected(peer);
-  if (peer == drainer_ && service_ == Service::kDraining) obey(kNoNode, {msg::Drain::Step::kUndo});
+  deferred_.erase(peer);
+  if (peer == drainer_) drainer_.reset();
+  follow_service();
 }
 
 // A command's file may list only a part of the cluster, so that alone retires no node.
 void Availability::learn(const msg::Peers& peers) {
-  for (const NodeSpec& node : peers.listed) meet(node, peers.listed);
+  for (const NodeSpec& node : peers.listed) {
+    peers_.meet(node, peers.listed);
+    if (std::ranges::count(peers.answering, node.name) > 0) peers_.correct_address(node, peers.listed);
+    peers_.set_retired(node.name, false);
+  }
   if (!peers.drained.empty()) drained_.insert(peers.drained);
   for (const std::string& name : drained_)
-    archive_.set_retired(name, std::ranges::count(peers.listed, name, &NodeSpec::name) == 0);
-}
-
-void Availability::meet(const NodeSpec& node, std::span<const NodeSpec> listed_with) {
-  if (identity_.specs.empty() || std::ranges::count(identity_.names, node.name) > 0 ||
-      !host_.add_peer({node.host, node.port, node.name}))
-    return;
-  spdlog::info("node {} has been added to the cluster", node.name);
-  const std::uint32_t machine = machine_among(identity_.specs, node, on_machine_of(node, listed_with));
-  identity_.names.push_back(node.name);
-  identity_.specs.emplace_back(node).machine = machine;
-  archive_.add_peer({node.name, machine, node.zone});
+    peers_.set_retired(name, std::ranges::count(peers.listed, name, &NodeSpec::name) == 0);
+  for (const std::string& name : peers.retired) peers_.set_retired(name, true);
 }
 
 void Availability::volunteer(RunId run, const std::string& contact) {
   const bool is_promised = host_.now() < promised_until_ && promised_to_ != run;
-  if (service_ != Service::kInService || is_promised || queue_.is_held(host_.now()) || current_.joining() ||
+  if (!in_service() || mark_.awaited() || is_promised || queue_.is_held(host_.now()) || current_.joining() ||
       current_.occupant().kind != msg::Occupant::Kind::kNone || identity_.specs.empty())
     return;
   promised_to_ = run;
@@ -116,7 +135,15 @@ void Availability::send(const std::string& name, RunId run, Message message) {
     host_.send(peer, Channel::kUrgent, encode_envelope({run, std::move(message)}));
 }
 
-void Availability::poll() {
+Nanos Availability::poll() {
+  follow_service();
+  for (const auto& [command, asked] : std::exchange(deferred_, {}))
+    answer(command, asked.first, asked.second);
+  follow_run();
+  return mark_.poll();
+}
+
+void Availability::follow_run() {
   if (current_.participant() == nullptr) return;
   Participant& participant = *current_.in(current_.participant()->id());
   if (participant.id() == promised_to_ && participant.in_progress()) promised_until_ = INT64_MIN;
@@ -126,7 +153,7 @@ void Availability::poll() {
   const std::vector<NodeSpec>& nodes = participant.blueprint()->nodes;
   const auto [run, met] = std::exchange(nodes_met_, {participant.id(), nodes.size()});
   for (std::size_t node = met; run == participant.id() && node < nodes.size(); ++node)
-    meet(nodes[node], nodes);
+    peers_.meet(nodes[node], nodes);
 }
 
 }  // namespace myelin

@@ -5,11 +5,8 @@ namespace {
 
 using QueueStage = msg::Enqueue::Stage;
 
-// A command does not ask while it measures its model, or plans it and copies a fork's past.
-Nanos lease_for(QueueStage stage) {
-  if (stage == QueueStage::kStarting) return 600 * kSecond;
-  return stage == QueueStage::kChoosing ? 30 * kSecond : 5 * kSecond;
-}
+// A command does not ask while it measures its model.
+Nanos lease_for(QueueStage stage) { return stage == QueueStage::kChoosing ? 30 * kSecond : 5 * kSecond; }
 
 }  // namespace
 

@@ -52,6 +52,11 @@ void Computation::poll(bool may_grow) {
   RunnerOrders orders{.room_until = may_grow ? room_until() : tail.end(),
                       .wants_checkpoint = std::exchange(checkpoint_wanted_, false),
                       .wants_midway = std::exchange(midway_wanted_, false)};
+  // It would only fail there again, and never get to save the ticks before.
+  orders.room_until = std::min(orders.room_until, context_.failing);
+  // The log has only the tick, so a new copy has to meet the failure itself once the ticks before are saved.
+  if (context_.progress.saved < context_.progress.failing)
+    orders.room_until = std::min(orders.room_until, context_.progress.failing);
   // Neither its own log nor the senders can carry an older tail forward. Its twin will replace it.
   if (tail.end() >= std::max(tail.base(), context_.progress.saved - kLongestReach)) offer_tail(orders);
   if (learns_) {
@@ -168,7 +173,8 @@ void Computation::take(const BlockPtr& block, const CheckpointPtr& checkpoint, c
 
 void Computation::fail(const std::string& failure) {
   context_.fail(fmt::format("module {} on {}{}", context_.run->model.part_name(module_),
-                            context_.run->nodes[context_.self].name, failure));
+                            context_.run->nodes[context_.self].name, failure),
+                context_.run->options.lockstep ? output_->failing : kMaxTick);
   start_over();
 }
 

@@ -13,6 +13,7 @@ namespace myelin {
 namespace {
 
 constexpr Tick kMostRecomputed = 512;
+constexpr std::size_t kLargeBufferBytes = 4 << 20;
 constexpr Tick kUsualSavingLag = 4 * kBlockTicks;
 // For the time-out, and for a substitute to build its module and catch up.
 constexpr Nanos kYouth = 3 * kSecond;
@@ -100,8 +101,12 @@ std::uint32_t Copy::files_lacking() const {
 }
 
 void Copy::receive(NodeId from, msg::FileCopy& file) {
-  if (snapshots_.wants(file.id) || file.id.kind == FileId::Kind::kSnapshot)
-    return snapshots_.receive(from, file);
+  if (file.id.kind == FileId::Kind::kSnapshot) return snapshots_.receive(from, file);
+  // A snapshot's page may be the tail's too, and the snapshots wait until the tail has all of its own.
+  if (snapshots_.wants(file.id)) {
+    msg::FileCopy same = file;
+    snapshots_.receive(from, same);
+  }
   file.id.kind == FileId::Kind::kList ? lists_.receive(from, file) : pages_.receive(from, file);
 }
 
@@ -161,6 +166,10 @@ void Copy::poll(Tick paced_limit, bool memory_is_short) {
   if (held()) lists_.poll(tail_state() == CopyFacts::Tail::kReachesSaved);
   confirmation_.poll();
   keep_record();
+  if (computation_ && !snapshots_piled_up_ && snapshots_.bytes_waiting(tail()) > kLargeBufferBytes) {
+    snapshots_piled_up_ = true;
+    context_.host.expect_large_buffers();
+  }
   pages_.poll(tail(), held(), computation_ ? std::optional(computation_->bound_for()) : std::nullopt);
   // Saving waits for none of this. Once the run is over, the archive does it.
   if (held() && !context_.progress.over() && files_lacking() == 0 && !old_chunks_wait())

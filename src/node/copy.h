@@ -104,6 +104,7 @@ class Copy {
   Nanos given_checkpoint_at_ = INT64_MIN;
   // At the last poll.
   bool memory_is_short_ = false;
+  bool snapshots_piled_up_ = false;
   std::optional<Tick> released_at_;  // the saved mark when it ceased to be a holder
   bool late_ = false;
   bool saving_lags_ = false;

@@ -39,8 +39,10 @@ bool is_about_newcomers(const Message& message) {
 
 }  // namespace
 
-CurrentRun::CurrentRun(Host& host, const NodeIdentity& identity, StoredRuns& stored)
-    : host_(host), identity_(identity), stored_(stored) {
+CurrentRun::CurrentRun(Host& host, const NodeIdentity& identity, const PeerRegister& peers,
+                       StoredRuns& stored)
+    : host_(host), identity_(identity), peers_(peers), stored_(stored) {
+  refounding_.tell_of(peers);
   rejoin();
 }
 
@@ -88,6 +90,7 @@ void CurrentRun::receive(Peer from, Envelope& envelope) {
   if (is_about_a_parcel(message)) return refounding_.receive(from, run, message, nullptr);
   if (RefoundingServer::takes(message)) {
     if (joining_) return;
+    if (std::holds_alternative<msg::Dismiss>(message) && absence_.run == run) absence_ = {};
     // One that is still preparing may be waiting for a member or a copy that only a founding can replace.
     const bool led =
         current && running() && participant_->led() && participant_->progress().phase == Phase::kRunning;
@@ -98,8 +101,11 @@ void CurrentRun::receive(Peer from, Envelope& envelope) {
   }
   if (!current) return hear_of_other_run(from, envelope);
   if (const auto* restoring = std::get_if<msg::Restoring>(&message);
-      restoring != nullptr && has_been_given(*restoring))
+      restoring != nullptr && has_been_given(*restoring)) {
+    // The lost holders may have included a member, without which it could not be admitted again.
+    voted_ = {run, participant_->synced_as_voter()};
     return reload(run);
+  }
   // Only the leader can put the end in the log, so the word has to get there.
   if (steers(message) && !is_client(from) && missed_end())
     refounding_.pass_on_end(from, run, tenure_.ended());
@@ -142,6 +148,7 @@ void CurrentRun::hear_of_other_run(Peer from, const Envelope& envelope) {
 }
 
 void CurrentRun::disconnected(Peer peer) {
+  refounding_.disconnected(peer);
   if (claim_ && claim_->command == peer) claim_.reset();
   if (!participant_) return;
   if (const auto lost = run_host_->in_run(peer)) participant_->disconnected(*lost);
@@ -191,11 +198,18 @@ std::string CurrentRun::occupation() const {
 
 msg::Occupant CurrentRun::occupant() const {
   using Kind = msg::Occupant::Kind;
+  if (is_absent() && absence_.occupant.run == absence_.run)
+    return {Kind::kUndecided, absence_.run, absence_.occupant.label};
   if (!running() && !kept()) return {claimant() != 0 ? Kind::kUndecided : Kind::kNone, claimant()};
   const Kind kind = running()                           ? Kind::kRunning
                     : occupation().empty() || claimed() ? Kind::kUndecided
                                                         : Kind::kHalted;
   return {kind, participant_->id(), participant_->blueprint()->label};
+}
+
+RunId CurrentRun::open_run() const {
+  if (is_absent()) return absence_.run;
+  return participant_ && !tenure_.knows_of_end(participant_->progress()) ? participant_->id() : 0;
 }
 
 void CurrentRun::receive(const Asker& asker, const msg::Claim& claim) {
@@ -228,6 +242,8 @@ void CurrentRun::receive(OpenRequest request) {
   }
   if (std::string refusal = occupation(); !refusal.empty()) return reply(asker, std::move(refusal));
   if (kept()) return;  // the command asks again
+  // The command may have chosen this node while it was silent.
+  if (draining_ && request.open.founding) return reply(asker, "it is out of service for a drain");
   // A command opens each node once, so no other node may take this one away from it.
   if (claimant() != 0 && claimant() != asker.run && !is_client(asker.peer)) return;
   if (claimant() != 0 && claimant() != asker.run && is_client(asker.peer)) {
@@ -307,6 +323,7 @@ void CurrentRun::join(std::optional<Asker> asker, std::function<Joined(Files&)> 
         const std::string error = failure + joined.disk_error;
         if (!error.empty()) spdlog::error("cannot take part in the run: {}", error);
         stored_.forget();
+        const auto [voted_in, synced] = std::exchange(voted_, {});
         if (joined.declined.run != 0) declined_ = joined.declined;
         if (joined.run) {
           if (participant_) leave(participant_->id());
@@ -314,15 +331,18 @@ void CurrentRun::join(std::optional<Asker> asker, std::function<Joined(Files&)> 
           tenure_ = std::move(joined.tenure);
           joined_at_ = host_.now();
           shelved_ = 0;
+          absence_ = {};
           founder_ = joined.founding;
           spdlog::info("taking part in run {}", layout::run_folder(joined.run->id));
+          const bool same_run = voted_in == joined.run->id;
           run_host_.emplace(host_, identity_.names, *joined.run);
           participant_.emplace(*run_host_, *run_host_->in_run(identity_.id), std::move(joined.run),
-                               std::move(joined.log), joined.founding, stored_);
+                               std::move(joined.log), joined.founding, stored_, same_run ? synced : nullptr);
           refounding_.keep_spare(participant_->blueprint());
           for (NodeId node = 0; node < participant_->blueprint()->nodes.size(); ++node) {
-            if (run_host_->retired(node)) participant_->retire(node);
+            if (peers_.complete() && run_host_->retired(node)) participant_->retire(node);
           }
+          participant_->heed_additions([this](const std::string& name) { return peers_.is_added(name); });
         }
         if (asker) reply(*asker, error, !joined.disk_error.empty());
         end_joining();
@@ -337,6 +357,13 @@ void CurrentRun::end_joining() {
 void CurrentRun::leave(RunId run) {
   if (in(run) != nullptr) participant_->leave();
   abandon(run);
+}
+
+void CurrentRun::leave_for_founding(RunId run) {
+  if (in(run) == nullptr) return;
+  Absence absence{occupant(), open_run()};
+  leave(run);
+  absence_ = std::move(absence);
 }
 
 // A leader that stayed would take the nodes that have gone to other work for failed, and replace them.
@@ -355,6 +382,7 @@ void CurrentRun::shelve() {
 
 void CurrentRun::abandon(RunId run) {
   if (in(run) != nullptr) participant_.reset();
+  if (absence_.run == run) absence_ = {};
 }
 
 void CurrentRun::request_setup(NodeId from, RunId run) {

@@ -3,6 +3,7 @@
 #include "archive/messages.h"
 #include "node/joining.h"
 #include "node/participant.h"
+#include "node/peer_register.h"
 #include "node/refounding_server.h"
 #include "node/run_host.h"
 
@@ -11,7 +12,7 @@ namespace myelin {
 // Decides which run a node takes part in, and hands that run its messages.
 class CurrentRun {
  public:
-  CurrentRun(Host& host, const NodeIdentity& identity, StoredRuns& stored);
+  CurrentRun(Host& host, const NodeIdentity& identity, const PeerRegister& peers, StoredRuns& stored);
 
   // These two throw DecodeError. The first comes before any use of a message, and says whether it counts.
   bool admits(Peer from, const Envelope& envelope);
@@ -33,8 +34,9 @@ class CurrentRun {
   archive::OpenRun open() const;
   // The run that keeps this node from others.
   msg::Occupant occupant() const;
+  RunId open_run() const;  // as in msg::Occupancy
   // The node then asks to leave a live run, leaves one that is over, and follows no invitation.
-  void set_draining(bool draining) { draining_ = draining; }
+  void set_draining(bool draining) { refounding_.set_draining(draining_ = draining); }
 
  private:
   struct Asker {
@@ -53,6 +55,13 @@ class CurrentRun {
     Nanos since;
   };
 
+  // What the node was when a command took it out of a run, to found that anew.
+  struct Absence {
+    msg::Occupant occupant;
+    RunId run = 0;  // if it knew of no end
+  };
+
+  bool is_absent() const { return !participant_ && absence_.run != 0 && absence_.run == refounding_.left(); }
   bool kept() const { return participant_ && tenure_.keeps_cluster(participant_->progress()); }
   bool missed_end() const { return participant_ && tenure_.missed_end(participant_->progress()); }
   bool running() const { return participant_ && participant_->in_progress() && !missed_end(); }
@@ -76,12 +85,14 @@ class CurrentRun {
   void join(std::optional<Asker> asker, std::function<Joined(Files&)> work);
   void end_joining();
   void leave(RunId run);
+  void leave_for_founding(RunId run);
   void shelve();
   void request_setup(NodeId from, RunId run);
   void send_setup(Peer to);
 
   Host& host_;
   const NodeIdentity& identity_;
+  const PeerRegister& peers_;
   StoredRuns& stored_;
   std::optional<RunHost> run_host_;
   std::optional<Participant> participant_;
@@ -92,10 +103,14 @@ class CurrentRun {
   Nanos joined_at_ = 0;
   RunId measured_ = 0;    // whose memory the process's peak is
   bool founder_ = false;  // it joined at the run's launch, and has not restarted
-  RefoundingServer refounding_{host_, identity_.threads, std::bind_front(&CurrentRun::leave, this),
+  RefoundingServer refounding_{host_, identity_.threads,
+                               std::bind_front(&CurrentRun::leave_for_founding, this),
                                [this] { stored_.forget(); }};
   std::optional<Claim> claim_;
+  Absence absence_;
   bool joining_ = false;
+  std::pair<RunId, std::shared_ptr<const consensus::Marks>>
+      voted_;                   // before it left to load a restored module
   std::uint32_t restored_ = 0;  // the last msg::Restoring::serial that it has read its disk for
   bool outdated_ = false;       // the disk may have more of the run than the participant has
   std::optional<OpenRequest> deferred_;

@@ -15,6 +15,15 @@ std::size_t most_in_a_message(const FileId& id) {
 
 }  // namespace
 
+// A message begins anew with each connection, and pieces go on from the last that came.
+bool FileServer::loses_messages(NodeId asker, const FileId& id) {
+  constexpr Nanos kMemory = 60 * kSecond;
+  const auto sent = sent_whole_.find({asker, id.module});
+  if (sent != sent_whole_.end() && sent->second == id) in_pieces_until_[asker] = context_.now + kMemory;
+  const auto until = in_pieces_until_.find(asker);
+  return until != in_pieces_until_.end() && context_.now < until->second;
+}
+
 void FileServer::receive(NodeId from, const msg::FileRequest& request) {
   constexpr std::size_t kMostReads = 64;
   const FileId& id = request.id;
@@ -33,7 +42,8 @@ void FileServer::receive(NodeId from, const msg::FileRequest& request) {
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
       [run = context_.run->id, generation = context_.run->generation, id,
-       most = context_.host.small_bytes(most_in_a_message(id))](Files& files) {
+       most = context_.host.small_bytes(loses_messages(from, id) ? kParcelPieceBytes
+                                                                 : most_in_a_message(id))](Files& files) {
         std::pair<Bytes, Payload> answer;
         const std::string path = path_of(run, id);
         if (std::cmp_greater(files.size(path), most)) {
@@ -50,6 +60,7 @@ void FileServer::receive(NodeId from, const msg::FileRequest& request) {
         if (large.size() > 0) return offer(from, id, channel, std::move(large));
         if (!message.empty()) {
           leaving_[{from, channel}].add(id, message.size());
+          sent_whole_[{from, id.module}] = id;
           return context_.send_encoded(from, std::move(message), channel);
         }
         if (const auto copy = copies_.find(id.module); copy != copies_.end()) copy->second.doubt(id);

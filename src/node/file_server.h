@@ -24,6 +24,7 @@ class FileServer {
     std::unique_ptr<Upload> upload;
   };
 
+  bool loses_messages(NodeId asker, const FileId& id);
   void offer(NodeId to, const FileId& id, Channel channel, Payload payload);
 
   RunContext& context_;
@@ -31,6 +32,8 @@ class FileServer {
   std::set<std::pair<NodeId, FileId>> reading_;  // nodes ask again, so one request of each is enough
   std::map<std::pair<NodeId, Channel>, LeavingAnswers<FileId>> leaving_;
   std::map<std::pair<NodeId, FileId>, Offered> offered_;
+  std::map<std::pair<NodeId, ModuleId>, FileId> sent_whole_;  // the last
+  std::map<NodeId, Nanos> in_pieces_until_;
   Lifeline lifeline_;
 };
 

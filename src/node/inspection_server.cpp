@@ -17,6 +17,7 @@ void InspectionServer::receive(Peer client, RunId run, const msg::Inspect& reque
     return host_.send(client, Channel::kUrgent, encode_envelope({run, std::move(pending)}));
   }
   if (!request.of_logs()) return answer(client, run, request, std::nullopt);
+  if (request.brief) return answer(client, run, request, std::vector<archive::RepairUnit>());
   scrub(client, run, request, std::make_shared<std::optional<archive::Scrub>>());
 }
 
@@ -43,9 +44,11 @@ void InspectionServer::answer(Peer client, RunId run, const msg::Inspect& reques
       [run, request, suspects = std::move(suspects)](Files& files) {
         return archive::inspect_disk(files, run, request, suspects);
       },
-      [this, client, run](msg::Inspection found, const std::string& /*error*/) {
+      [this, client, run, findings = expect_(run, request)](msg::Inspection found,
+                                                            const std::string& /*error*/) {
         served_.erase(client);
-        findings_(run, found);
+        found.draining = draining_;
+        findings(found);
         host_.send(client, Channel::kBulk, encode_envelope({run, std::move(found)}));
       });
 }

@@ -12,13 +12,16 @@ namespace myelin {
 class InspectionServer {
  public:
   // It gets every answer too, to have the damage in it repaired.
-  using Findings = std::function<void(RunId, const msg::Inspection&)>;
+  using Findings = std::function<void(const msg::Inspection&)>;
+  // It is called before the disk is read.
+  using Expect = std::function<Findings(RunId, const msg::Inspect&)>;
 
-  InspectionServer(Host& host, ReaderJobs& jobs, Findings findings)
-      : host_(host), jobs_(jobs), findings_(std::move(findings)) {}
+  InspectionServer(Host& host, ReaderJobs& jobs, Expect expect)
+      : host_(host), jobs_(jobs), expect_(std::move(expect)) {}
 
   // Throws DecodeError.
   void receive(Peer client, RunId run, const msg::Inspect& request);
+  void set_draining(bool draining) { draining_ = draining; }
 
  private:
   void scrub(Peer client, RunId run, const msg::Inspect& request,
@@ -28,7 +31,8 @@ class InspectionServer {
 
   Host& host_;
   ReaderJobs& jobs_;
-  Findings findings_;
+  Expect expect_;
+  bool draining_ = false;
   std::set<Peer> served_;  // a client asks again until it is answered, and gets one job at a time
 };
 

@@ -5,8 +5,10 @@
 
 #include <set>
 
+#include "consensus/kept_log.h"
 #include "consensus/log_copy.h"
 #include "control/founding/generation_files.h"
+#include "control/founding/giving_up.h"
 #include "control/founding/lineage.h"
 #include "engine/engine.h"
 #include "protocol/roster.h"
@@ -97,7 +99,15 @@ Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const 
   if (must_stand_aside(setup, identity)) return {.declined = {run, setup.generation}};
   if (open.led) undo_half_founding(files, setup);
   if (generation != setup.generation && has_other_generation(files, setup)) return {};
-  if (setup.generation != 0 && !read_setup(files, run)) presume_foundings_missed(files, setup);
+  // A new run's founder must store its log first.
+  if (const Reading own([&] { return read_setup(files, run); });
+      own.unknown() || (own.absent() && setup.generation != 0))
+    replace_lost_setup(files, setup, open.setup_file);
+  // A leader that is not stale has every committed entry, so the node catches up as one that has
+  // lost its log.
+  if (const auto own = open.led ? read_setup(files, run) : std::nullopt;
+      own && own->generation <= setup.generation)
+    set_unreadable_log_aside(files, layout::input_log(run), run);
   enter_generation(files, run, msg::Roster::of(setup));
   // Either side may have missed nodes that joined the live run.
   if (const auto own = read_setup(files, run); own && own->nodes.size() > setup.nodes.size()) {

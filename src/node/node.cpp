@@ -48,6 +48,8 @@ class NodeActor final : public Node {
     if (const auto* request = std::get_if<msg::StatusRequest>(&message)) return describe(from, run, *request);
     if (const auto* inspect = std::get_if<msg::Inspect>(&message))
       return inspections_.receive(from, run, *inspect);
+    if (std::holds_alternative<msg::SetupRequest>(message) && is_client(from) && is_past(run))
+      return stored_.send_setup(from, run);
     const auto* read = std::get_if<msg::Read>(&message);
     if (read != nullptr && is_client(from) && (is_past(run) || read->adopted > 0))
       return stored_.read(from, run, *read);
@@ -62,10 +64,12 @@ class NodeActor final : public Node {
   }
 
   Nanos poll() override {
-    const Nanos wake = std::min({current_.poll(), surveyor_.poll(), stored_.poll(), large_.poll()});
-    availability_.poll();
+    const Nanos wake =
+        std::min({current_.poll(), surveyor_.poll(), stored_.poll(), large_.poll(), availability_.poll()});
+    inspections_.set_draining(!availability_.in_service());
     const archive::Service::Stage stage{progress() != nullptr ? progress()->entries : 0, settled()};
-    return std::min({wake, archive_.poll(current_.open(), stage), reader_jobs_.poll(paced_run())});
+    return std::min(
+        {wake, peers_.poll(), archive_.poll(current_.open(), stage), reader_jobs_.poll(paced_run())});
   }
 
   const Progress* progress() const override {
@@ -108,6 +112,7 @@ class NodeActor final : public Node {
                        .surveying = surveyor_.busy(),
                        .trouble = host_.disk_hangs() ? msg::kHungDisk : "",
                        .awaits_order = run != 0 && current_.left() == run};
+    if (request.with_cluster) status.cluster = peers_.in_service();
     if (called_off_ == run) status.since_call_off = host_.now() - called_off_at_;
     if (is_past(run) || request.adopted > 0) return stored_.describe(to, run, request, std::move(status));
     if (current_.in(run) != nullptr) {
@@ -117,10 +122,17 @@ class NodeActor final : public Node {
     host_.send(to, Channel::kUrgent, encode_envelope({run, std::move(status)}));
   }
 
-  void repair(RunId run, const msg::Inspection& found) {
+  InspectionServer::Findings expect(RunId run, const msg::Inspect& request) {
+    const Participant* participant = current_.in(run);
+    return std::bind_front(
+        &NodeActor::repair, this, run,
+        participant != nullptr ? participant->due_on_disk(request.saved) : Participant::Reaches());
+  }
+
+  void repair(RunId run, const Participant::Reaches& due, const msg::Inspection& found) {
     const archive::Inventory inventory = archive::decode_inventory(found.inventory);
     if (Participant* participant = current_.in(run); participant != nullptr && !current_.joining()) {
-      participant->repair(found, inventory);
+      participant->repair(found, inventory, due);
       // Where pages are damaged, `verify` counts on an older checkpoint that only the disk may still have.
       if (participant->informed() && participant->has_pages()) current_.note_repair(run);
     }
@@ -141,14 +153,19 @@ class NodeActor final : public Node {
   LargeMessages large_{host_};
   ReaderJobs reader_jobs_{host_};
   StoredRuns stored_{host_, reader_jobs_};
-  CurrentRun current_{host_, identity_, stored_};
+  PeerRegister peers_{
+      host_,
+      identity_,
+      {.added = [this](const NodeSpec& node) { archive_.add_peer({node.name, node.machine, node.zone}); },
+       .retired = [this](const std::string& name, bool retired) { archive_.set_retired(name, retired); }}};
+  CurrentRun current_{host_, identity_, peers_, stored_};
   archive::Service archive_{host_,
                             identity_.id,
                             machines_of(identity_),
                             {.leave = [this](RunId run) { current_.abandon(run); },
                              .repaired = [this](RunId run) { current_.note_repair(run); }}};
-  Availability availability_{host_, identity_, current_, archive_};
-  InspectionServer inspections_{host_, reader_jobs_, std::bind_front(&NodeActor::repair, this)};
+  Availability availability_{host_, identity_, peers_, current_, archive_};
+  InspectionServer inspections_{host_, reader_jobs_, std::bind_front(&NodeActor::expect, this)};
   Surveyor surveyor_{host_, identity_.id, identity_.names, identity_.threads};
   std::optional<RunId> called_off_;  // by the last `stop`
   Nanos called_off_at_ = 0;

@@ -5,15 +5,17 @@
 
 #include "base/overloaded.h"
 #include "store/inherited_blocks.h"
+#include "store/layout.h"
 #include "store/node_files.h"
 
 namespace myelin {
 
 Participant::Participant(Host& host, NodeId self, std::shared_ptr<const Blueprint> run,
-                         RecoveredLog recovered, bool founding, const StoredRuns& stored)
+                         RecoveredLog recovered, bool founding, const StoredRuns& stored,
+                         std::shared_ptr<const consensus::Marks> synced_as_voter)
     : context_(host, self, std::move(run)),
       log_(context_, std::move(recovered)),
-      member_(context_, founding),
+      member_(context_, founding, std::move(synced_as_voter)),
       server_(context_, member_, copies_, stored),
       reporter_(context_, port_, founding) {
   const RunOptions& options = context_.run->options;
@@ -302,7 +304,7 @@ Tick Participant::synced() const {
     const bool needed = stays(copy.role()) || copy.stands_in();
     if (needed && durable >= context_.progress.saved) least = std::min(least, durable);
   }
-  if (context_.run->options.lockstep) least = std::min(least, context_.progress.stepped());
+  if (context_.run->options.lockstep) least = std::min(least, context_.progress.savable());
   return least;
 }
 
@@ -355,7 +357,16 @@ void Participant::store_outcome() {
       [this](bool /*written*/, const std::string& /*error*/) { --outcome_writes_; });
 }
 
-void Participant::repair(const msg::Inspection& found, const archive::Inventory& inventory) {
+Participant::Reaches Participant::due_on_disk(Tick saved) const {
+  Reaches due{{kLogStream, member_.synced_entries()}};
+  for (const ModuleId module : log_.modules()) {
+    if (log_.durable(module) >= saved) due[module] = saved;
+  }
+  return due;
+}
+
+void Participant::repair(const msg::Inspection& found, const archive::Inventory& inventory,
+                         const Reaches& due) {
   const auto holds = [&](StreamId stream) {
     if (stream == kLogStream) return std::ranges::count(context_.members, context_.self) > 0;
     return copies_.contains(stream) && copies_.at(stream).held();
@@ -364,7 +375,7 @@ void Participant::repair(const msg::Inspection& found, const archive::Inventory&
     const bool looked_after = unit.kind == archive::RepairUnit::Kind::kChunk && holds(unit.stream);
     if (in_progress() && !looked_after) mender_.mend(unit);
   }
-  if (found.request.of_logs()) return repair_logs(found, inventory);
+  if (found.request.of_logs()) return repair_logs(found, inventory, due);
   std::set<StreamId> intact;
   for (const HeldItems& held : found.held) intact.insert(held.stream);
   if (!intact.contains(kLogStream)) member_.doubt(found.request.entry);
@@ -374,20 +385,29 @@ void Participant::repair(const msg::Inspection& found, const archive::Inventory&
   }
 }
 
-void Participant::repair_logs(const msg::Inspection& found, const archive::Inventory& inventory) {
-  std::map<StreamId, std::int64_t> reach;
+void Participant::repair_logs(const msg::Inspection& found, const archive::Inventory& inventory,
+                              const Reaches& due) {
+  Reaches reach;
   for (const HeldItems& held : found.held) reach[held.stream] = held.to();
   // A live run moves on while its disk is read, but never by a chunk's length.
   const std::int64_t slack = progress().over() ? 0 : kChunkPositions;
   const auto falls_short = [&](StreamId stream, std::int64_t synced) {
-    return !reach.contains(stream) || reach[stream] + slack < synced;
+    return !reach.contains(stream) || reach[stream] + slack < synced ||
+           (due.contains(stream) && reach[stream] < std::min(due.at(stream), synced));
   };
   const auto lost = [&](ModuleId module) { return falls_short(module, log_.durable(module)); };
   if (inventory.module_log_damaged || std::ranges::any_of(log_.modules(), lost)) log_.repair();
   const bool is_member = std::ranges::count(context_.members, context_.self) > 0;
   if (inventory.input_log_damaged || (is_member && falls_short(kLogStream, member_.entries())))
     member_.rewrite();
+  // No reading of the chunks follows a brief inspection, so their list must do.
+  const auto first_missing = [&](StreamId stream, std::int64_t first) {
+    const std::vector<archive::Span>& chunks = inventory.holding(stream).chunks;
+    return chunks.empty() || chunks.front().from > first ? first : chunks.front().to;
+  };
+  if (found.request.brief) member_.doubt(first_missing(kLogStream, 0));
   for (auto& [module, copy] : copies_) {
+    if (found.request.brief) copy.doubt(first_missing(module, context_.run->options.first_tick));
     if (!inventory.has_lists(module)) copy.doubt(FileId{FileId::Kind::kList, module, 0});
     copy.doubt_pages();
     for (std::uint32_t number = 0; number < context_.run->options.snapshots.size(); ++number) {
@@ -395,6 +415,11 @@ void Participant::repair_logs(const msg::Inspection& found, const archive::Inven
     }
   }
   if (inventory.outcome < 0) stored_outcome_ = {-1, 0};
+  // A run that goes on needs none, but one of an earlier end must not stay damaged until the next.
+  const auto is_about_outcome = [&](const std::string& problem) {
+    return problem.find(layout::outcome(id())) != std::string::npos;
+  };
+  if (std::ranges::any_of(inventory.problems, is_about_outcome)) store_outcome();
   if (inventory.setup < 0) store_setup();
 }
 
@@ -435,7 +460,7 @@ void Participant::describe(const msg::StatusRequest& request, msg::Status& statu
   status.progress.saved = context_.logged_saved;
   if (context_.placement.version > request.placement_version) status.placement = context_.placement;
   status.members = context_.members;
-  status.leader = reporter_.leader();
+  status.leader = context_.led() ? reporter_.leader() : kNoNode;
   status.trouble = trouble();
   const Blueprint& run = *context_.run;
   if (request.lacks_roster_of(run)) status.roster = msg::Roster::of(run);

@@ -15,17 +15,23 @@ namespace myelin {
 class Participant {
  public:
   Participant(Host& host, NodeId self, std::shared_ptr<const Blueprint> run, RecoveredLog recovered,
-              bool founding, const StoredRuns& stored);
+              bool founding, const StoredRuns& stored,
+              std::shared_ptr<const consensus::Marks> synced_as_voter);
 
   void receive(Peer from, Message& message);
   void disconnected(Peer peer);
   Nanos poll();
   void describe(const msg::StatusRequest& request, msg::Status& status) const;
+  using Reaches = std::map<StreamId, std::int64_t>;
+  // What an inspection that begins now, and goes by that saved mark, must find in the logs.
+  Reaches due_on_disk(Tick saved) const;
   // Writes again, from memory or from other nodes, what an inspection of this disk found wanting.
-  void repair(const msg::Inspection& found, const archive::Inventory& inventory);
+  void repair(const msg::Inspection& found, const archive::Inventory& inventory, const Reaches& due);
   // So that the run can be read after the node has left it.
   void leave();
+  std::shared_ptr<const consensus::Marks> synced_as_voter() const { return member_.synced_as_voter(); }
   void retire(NodeId node) { member_.retire(node); }
+  void heed_additions(const ReplicatedLog::IsAdded& is_added) { member_.heed_additions(is_added); }
   // Another node counts so many in the run. If that is false, this one needs the roster.
   bool knows_nodes(std::size_t nodes);
   void receive(msg::Roster roster) { roster_.receive(std::move(roster)); }
@@ -70,7 +76,7 @@ class Participant {
   std::string trouble() const;
   void report();
   void store_outcome();
-  void repair_logs(const msg::Inspection& found, const archive::Inventory& inventory);
+  void repair_logs(const msg::Inspection& found, const archive::Inventory& inventory, const Reaches& due);
   void doubt_disk();
   void store_setup();
   OutcomeVersion outcome_version() const;

@@ -1,8 +1,8 @@
 #include "node/refounding_server.h"
 
 #include "base/hash.h"
-#include "consensus/log_copy.h"
 #include "control/founding/generation_files.h"
+#include "control/founding/giving_up.h"
 #include "control/founding/lineage.h"
 #include "store/layout.h"
 #include "store/node_files.h"
@@ -12,6 +12,7 @@ namespace {
 
 constexpr Nanos kEndedGap = 200 * kMillisecond;
 constexpr Nanos kTimeToDismissAll = kSecond;
+constexpr Nanos kTimeToReconnect = 2 * kSecond;
 
 // A setup may be large, so it is read only for another end than the `last`.
 std::optional<EndNotice> read_end(Files& files, RunId run, const EndNotice& last) {
@@ -25,13 +26,15 @@ std::optional<EndNotice> read_end(Files& files, RunId run, const EndNotice& last
 // Null unless it descends from the log's generation, since others may number the nodes differently.
 std::shared_ptr<const Setup> take_lent_setup(Files& files, RunId run, ByteView setup_file) {
   auto setup = std::make_shared<const Setup>(read_setup_file(setup_file));
-  const auto log = if_readable([&] { return read_log_copy(files, layout::input_log(run), run); });
-  if (setup->id != run || !log) return nullptr;
-  // Only the log then shows whose ticks the disk has. After a founding it would not, and all would be given
-  // up.
-  if (log->generation == setup->generation && read_lineage(files, run).empty() && !read_setup(files, run)) {
-    write_lineage(files, *setup);
-    files.replace(layout::setup(run), setup_file);
+  const Reading found([&] { return input_log_on(files, run); });
+  const LogCopy* log = found.present();
+  if (setup->id != run || log == nullptr) return nullptr;
+  // The log may be all that shows whose ticks the disk has. After a founding it would not, and all would be
+  // given up.
+  if (log->generation == setup->generation) {
+    const Reading own([&] { return read_setup(files, run); });
+    if (own.unknown() || (own.absent() && read_lineage(files, run).absent()))
+      replace_lost_setup(files, *setup, setup_file);
   }
   const bool descends = log->generation == 0 || log->generation == setup->generation ||
                         std::ranges::count(setup->foundings, log->generation, &Founding::generation) > 0;
@@ -73,6 +76,9 @@ void RefoundingServer::reply(RunId run, const Message& message) {
 }
 
 void RefoundingServer::receive(Peer from, RunId run, Message& message, const Setup* running) {
+  const bool is_order = !std::holds_alternative<msg::HoldingsRequest>(message);
+  if (lapses_ && left_ == run && is_order && std::exchange(taker_, from) != from)
+    left_until_ = host_.now() + msg::kLongestLeave;
   if (is_about_a_parcel(message)) return move_logs(from, run, message);
   if (busy_) {
     // A command whose connection has broken comes back as another peer. If the work had to be done again for
@@ -94,6 +100,8 @@ void RefoundingServer::receive(Peer from, RunId run, Message& message, const Set
   }
   leave_(run);
   left_ = run;
+  lapses_ = request.lapses;
+  taker_ = from;
   left_until_ = host_.now() + msg::kLongestLeave;
   busy_ = true;
   after_writes(host_, lifeline_, [this, run, request] { tell_holdings(run, request); });
@@ -135,6 +143,11 @@ void RefoundingServer::forget_unused_logs() {
 void RefoundingServer::come_back() {
   left_ = 0;
   left_until_ = kNever;
+  lapses_ = false;
+}
+
+void RefoundingServer::disconnected(Peer peer) {
+  if (lapses_ && peer == taker_) left_until_ = std::min(left_until_, host_.now() + kTimeToReconnect);
 }
 
 void RefoundingServer::tell_holdings(RunId run, msg::HoldingsRequest request) {
@@ -158,6 +171,8 @@ void RefoundingServer::tell_holdings(RunId run, msg::HoldingsRequest request) {
         if (left) changed_();
         holdings.left = left;
         holdings.threads = threads_;
+        if (peers_ != nullptr) holdings.cluster = peers_->in_service();
+        holdings.draining = draining_;
         holdings.memory = host_.memory_limit();
         reply(run, std::move(holdings));
       });

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "node/peer_register.h"
 #include "platform/lifeline.h"
 #include "protocol/end_notice.h"
 
@@ -25,6 +26,8 @@ class RefoundingServer {
   void receive(Peer from, RunId run, Message& message, const Setup* running);
   // Of the run that the node joins. It stands in for the file, if that is damaged later.
   void keep_spare(std::shared_ptr<const Setup> setup) { spare_ = std::move(setup); }
+  // Its holdings then name the cluster's nodes. The register must outlive this.
+  void tell_of(const PeerRegister& peers) { peers_ = &peers; }
   // For a node that still steers a run which this one is not in.
   void tell_of_end(Peer to, RunId run, bool dispersed = false);
   // The same for one that this node is in.
@@ -35,6 +38,8 @@ class RefoundingServer {
   RunId left() const { return left_; }
   Nanos left_until() const { return left_until_; }
   void come_back();
+  void disconnected(Peer peer);
+  void set_draining(bool draining) { draining_ = draining; }
   bool busy() const { return busy_; }
   void forget_unused_logs();
 
@@ -53,8 +58,12 @@ class RefoundingServer {
   std::function<void(RunId)> leave_;
   std::function<void()> changed_;
   std::shared_ptr<const Setup> spare_;
+  bool draining_ = false;
+  const PeerRegister* peers_ = nullptr;
   RunId left_ = 0;
   Nanos left_until_ = kNever;
+  bool lapses_ = false;    // as in msg::HoldingsRequest
+  Peer taker_ = 0;         // the command that has taken the node out
   Digest request_ = 0;     // that it is busy with
   std::set<Peer> askers_;  // of that
   bool busy_ = false;      // requests are dropped meanwhile, and come again

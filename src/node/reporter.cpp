@@ -73,12 +73,13 @@ std::optional<msg::Notice> Reporter::receive(NodeId from, msg::Bulletin& bulleti
 }
 
 void Reporter::set_clock(NodeId from, const msg::Bulletin& bulletin) {
-  if (from == context_.self) transit_ = 0;
-  // Before a reboot this machine had another clock.
-  if (from == context_.self || !bulletin.echo || bulletin.echo->incarnation != usage_.incarnation) return;
+  if (from == context_.self) return void(transit_ = 0);
   // The reading counts as the leader's, with the whole way there and back. A relay whose own first answer was
   // held up has a poor clock, and a long transit to say so.
   const msg::ClockReading leaders{bulletin.reading.clock, bulletin.reading.time - bulletin.transit};
+  context_.catch_up_with_clock(leaders);
+  // Before a reboot this machine had another clock.
+  if (!bulletin.echo || bulletin.echo->incarnation != usage_.incarnation) return;
   if (!context_.follow_clock(leaders, bulletin.echo->sent + bulletin.echo->held - 2 * bulletin.transit))
     return;
   transit_ = std::min(context_.clock.round_trip() / 2, kMaxTime);
@@ -152,11 +153,19 @@ void Reporter::count_usage() {
   counted_until_ = total;
 }
 
+// For as long as the wall time counts, which it also does while a resume plays the sealed ticks.
+bool Reporter::counts_usage() {
+  const Progress& progress = context_.progress;
+  if (std::exchange(prepared_clock_, progress.clock) != progress.clock) prepared_wall_ = progress.totals.wall;
+  if (progress.phase == Phase::kPreparing) return progress.totals.wall > prepared_wall_;
+  return context_.running() &&
+         context_.run_time() >= progress.start_of(progress.hold) - context_.run->options.lead;
+}
+
 bool Reporter::due(Tick synced) {
   notice_break();
   const Progress& progress = context_.progress;
-  const bool counting = context_.running() &&
-                        context_.run_time() >= progress.start_of(progress.hold) - context_.run->options.lead;
+  const bool counting = counts_usage();
   if (counting != counting_) count_usage();
   counting_ = counting;
 
@@ -171,7 +180,7 @@ bool Reporter::due(Tick synced) {
   if (!inviters_.empty() && context_.running()) return true;
   // A robot may be waiting. A summary begins at the saved mark, which can move within its block.
   const bool step_synced =
-      context_.run->options.lockstep && synced_ >= progress.stepped() && synced_ > progress.saved;
+      context_.run->options.lockstep && synced_ >= progress.savable() && synced_ > progress.saved;
   if (step_synced && (pressing_ || reported_saved_ != progress.saved)) return true;
   return context_.reached(reported_ + (context_.now < hurries_until_ ? kReportGap / 3 : kReportGap)) ||
          (pressing_ && context_.reached(pressed_ + kLeastReportGap));
@@ -222,16 +231,19 @@ void Reporter::send(msg::Report report) {
   report.round_trip = context_.clock.round_trip();
   report.transit = transit_;
   report.memory = context_.host.memory_limit();
+  report.claimed_memory = context_.claimed_memory->by_module();
   report.usage = usage_;
   note_load(report);
   report.placement_version = context_.placement.version;
   report.failure = context_.failure;
+  report.failing = context_.failing;
   links_.probe();
   report.unreached = links_.unreached();
   const bool preparing = context_.progress.phase == Phase::kPreparing;
-  if (context_.now > heard_ + (preparing ? kTimeOutWhilePreparing : kFailureTimeOut) +
-                         link_allowance(context_.run->options, preparing))
-    report.trouble = msg::kHearsNoLeader;
+  const Nanos time_out = (preparing ? kTimeOutWhilePreparing : kFailureTimeOut) +
+                         link_allowance(context_.run->options, preparing);
+  // A disk's trouble goes first: it may be why no leader is heard.
+  if (report.trouble.empty() && context_.now > heard_ + time_out) report.trouble = msg::kHearsNoLeader;
 
   const NodeId relay = choose_relay();
   msg::Reports reports{.synced = synced_};

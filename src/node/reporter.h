@@ -49,6 +49,7 @@ class Reporter {
   NodeId choose_relay();
   bool may_be_queuing() const;
   bool is_congested(NodeId receiver) const;
+  bool counts_usage();
   void count_usage();
   void note_load(const msg::Report& report);
 
@@ -89,6 +90,8 @@ class Reporter {
 
   NodeUsage usage_;
   bool counting_ = false;
+  std::uint64_t prepared_clock_ = 0;
+  Nanos prepared_wall_ = 0;  // the run's total when this node first heard of that clock
   Usage counted_until_;
 };
 

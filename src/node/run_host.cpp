@@ -40,6 +40,7 @@ class RunTickHost final : public TickHost {
 
   void post(std::function<void()> task) override { host_->post(std::move(task)); }
   Nanos now() override { return host_->now(); }
+  Nanos since_boot() override { return host_->since_boot(); }
   void post_back(std::function<void()> task) override { host_->post_back(std::move(task)); }
   void wake(unsigned threads) override { host_->wake(threads); }
   void offer_core(unsigned thread) override { host_->offer_core(thread); }

@@ -20,6 +20,9 @@ constexpr std::size_t kMostEncodedBetweenTicks = 256 << 10;
 // sum.
 constexpr std::size_t kMostEncodedOfALongTail = 16 << 10;
 constexpr std::size_t kFewBlocks = 4;
+// A message begins anew with each connection. After so long without headway, small ones are sent for a while.
+constexpr Nanos kMostTimeInVain = 2 * kSecond;
+constexpr Nanos kTimeOfSmallShipments = 60 * kSecond;
 
 // A reserve would never catch up with it. A tail spans up to two chunks, or more if it has pages.
 bool outgrows_trickle(const Tail& tail) {
@@ -38,8 +41,9 @@ void Shipper::receive(NodeId from, const msg::Fetch& fetch) {
     asker.transfer.reset();
     asker.sent_until = 0;
   }
-  if (promoted || !under_way || fetch.from != before.from || fetch.reach != before.reach)
-    asker.waiting = true;
+  const bool moved = promoted || fetch.from != before.from || fetch.reach != before.reach;
+  if (moved) asker.in_vain_since = kNever;
+  if (moved || !under_way) asker.waiting = true;
 }
 
 void Shipper::receive(NodeId from, const msg::StatePiece& receipt) {
@@ -86,10 +90,14 @@ void Shipper::answer(NodeId to, Asker& asker, const Tail& tail, Tick confirmed) 
   if (asker.transfer) fetch.checkpoint = kMaxTick;
   if (context_.now < asker.sent_at + kCrossingTime)
     fetch.checkpoint = std::max(fetch.checkpoint, asker.sent_checkpoint);
-  std::optional<msg::Shipment> shipment = pack_shipment(tail, fetch, saved, confirmed);
+  if (context_.now - kMostTimeInVain > asker.in_vain_since)
+    asker.small_until = context_.now + kTimeOfSmallShipments;
+  const std::size_t full = context_.now < asker.small_until ? kSmallShipment : kFullShipment;
+  std::optional<msg::Shipment> shipment = pack_shipment(tail, fetch, saved, confirmed, full);
   if (!shipment) return;
+  asker.in_vain_since = std::min(asker.in_vain_since, context_.now);
   asker.waiting = false;
-  if (!ends_with_large_checkpoint(*shipment)) return send(to, asker, std::move(*shipment), tail);
+  if (!ends_with_large_checkpoint(*shipment, full)) return send(to, asker, std::move(*shipment), tail);
 
   // Saving may be waiting for the blocks, so they go first, and go on between the pieces.
   if (!afresh || shipment->checkpoints.size() > 1) {

@@ -41,6 +41,8 @@ class Shipper {
     Nanos sent_at = 0;
     Tick sent_until = 0;  // the end of the whole blocks in the last shipment
     Nanos sent_blocks_at = 0;
+    Nanos in_vain_since = kNever;  // it has been sent blocks, and has not got on
+    Nanos small_until = INT64_MIN;
 
     Channel channel() const { return fetch.in_reserve ? Channel::kTrickle : Channel::kBulk; }
     bool held_up() const { return encoding || (transfer && transfer->shipment.afresh); }

@@ -8,9 +8,8 @@
 namespace myelin {
 namespace {
 
-constexpr std::size_t kFullShipment = 2 << 20;
 constexpr std::size_t kLargeCheckpoint = 512 << 10;
-constexpr std::size_t kPieceBytes = 128 << 10;
+constexpr std::size_t kPieceBytes = kSmallShipment;
 
 }  // namespace
 
@@ -19,7 +18,7 @@ bool starts_early_enough(const Tail& tail, Tick first_tick, Tick saved) {
 }
 
 std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& fetch, Tick saved,
-                                           Tick confirmed) {
+                                           Tick confirmed, std::size_t full) {
   msg::Shipment shipment{.module = fetch.module, .afresh = fetch.from < tail.start(), .saved = saved};
   Tick tick = std::max(fetch.from, tail.start());
   if (tick >= tail.reach()) return std::nullopt;
@@ -34,9 +33,9 @@ std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& f
   do {
     bytes += shipment.blocks.emplace_back(tail.block_at(tick))->bytes();
     tick += kBlockTicks;
-    while (next != last && (*next)->tick <= tick && (bytes < kFullShipment || shipment.checkpoints.empty()))
+    while (next != last && (*next)->tick <= tick && (bytes < full || shipment.checkpoints.empty()))
       add_checkpoint();
-  } while (tick < tail.reach() && bytes < kFullShipment);
+  } while (tick < tail.reach() && bytes < full);
 
   confirmed = std::min(confirmed, tick);
   if (confirmed > tail.start()) shipment.confirmed = {confirmed, tail.digest_at(confirmed)};
@@ -44,8 +43,9 @@ std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& f
 }
 
 // One that fills a shipment is always its last.
-bool ends_with_large_checkpoint(const msg::Shipment& shipment) {
-  return !shipment.checkpoints.empty() && shipment.checkpoints.back()->state.size() >= kLargeCheckpoint;
+bool ends_with_large_checkpoint(const msg::Shipment& shipment, std::size_t full) {
+  return !shipment.checkpoints.empty() &&
+         shipment.checkpoints.back()->state.size() >= std::min(kLargeCheckpoint, full + 1);
 }
 
 CheckpointPtr split_off_state(msg::Shipment& shipment) {

@@ -13,12 +13,16 @@ namespace myelin {
 // resend what receivers may still need.
 bool starts_early_enough(const Tail& tail, Tick first_tick, Tick saved);
 
+inline constexpr std::size_t kFullShipment = 2 << 20;
+// For a link that breaks before a full one is over it.
+inline constexpr std::size_t kSmallShipment = 128 << 10;
+
 // Nothing if the tail has nothing new for the asker.
 std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& fetch, Tick saved,
-                                           Tick confirmed);
+                                           Tick confirmed, std::size_t full = kFullShipment);
 
 // Too large for one message.
-bool ends_with_large_checkpoint(const msg::Shipment& shipment);
+bool ends_with_large_checkpoint(const msg::Shipment& shipment, std::size_t full = kFullShipment);
 // Takes all but the end of the state out of that checkpoint, and returns it as it was.
 CheckpointPtr split_off_state(msg::Shipment& shipment);
 std::size_t bytes_in_pieces(const Checkpoint& checkpoint);

@@ -52,6 +52,21 @@ const StoredRun* StoredRuns::Cache::open(Files& files, RunId run, std::int64_t a
   return entries.emplace_front(Entry{run, adopted, version, bytes, std::move(stored)}).stored.get();
 }
 
+void StoredRuns::send_setup(Peer client, RunId run) {
+  if (is_sending_much(host_, client) || std::exchange(sending_setup_, true)) return;
+  jobs_.on_disk(
+      run,
+      [run](Files& files) {
+        Bytes file = files.read(layout::setup(run));
+        MYELIN_WELL_FORMED(read_setup_file(file).id == run);
+        return encode_envelope({run, msg::Open{.setup_file = std::move(file)}});
+      },
+      [this, client](Bytes message, const std::string& error) {
+        sending_setup_ = false;
+        if (error.empty()) host_.send(client, Channel::kBulk, std::move(message));
+      });
+}
+
 void StoredRuns::forget() {
   cache_ = std::make_shared<Cache>();
   upkeep_cache_ = std::make_shared<Cache>();

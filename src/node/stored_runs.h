@@ -18,7 +18,8 @@ class StoredRuns {
   // `status` says who this node is.
   void describe(Peer client, RunId run, const msg::StatusRequest& request, msg::Status status);
   void read(Peer client, RunId run, const msg::Read& read);
-  // The same read, as a job for DiskLane::kArchive.
+  void send_setup(Peer client, RunId run);
+  // A read, as a job for DiskLane::kArchive.
   std::function<msg::Items(Files&)> reading(RunId run, const msg::Read& read) const;
   // A run's files have been replaced.
   void forget();
@@ -52,6 +53,7 @@ class StoredRuns {
   std::shared_ptr<Cache> cache_ = std::make_shared<Cache>();
   std::shared_ptr<Cache> upkeep_cache_ = std::make_shared<Cache>();
   std::size_t describing_ = 0;
+  bool sending_setup_ = false;
   std::map<Peer, Reader> readers_;
   Lifeline lifeline_;
 };

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "control/repair/memory_budget.h"
 #include "placement/memory.h"
 
 namespace myelin {
@@ -10,7 +11,8 @@ std::size_t TailMemory::budget(std::size_t usual) {
   if (context_.host.memory_limit() == 0) return SIZE_MAX;
   if (std::exchange(placement_version_, context_.placement.version) != context_.placement.version)
     measure_room();
-  return std::max(0.0, std::min(room_ + std::min(static_cast<double>(usual), planned_), ceiling_));
+  const double ceiling = planned_ + unclaimed() - kUnplannedBytes;  // for tails however usual
+  return std::max(0.0, std::min(room() + std::min(static_cast<double>(usual), planned_), ceiling));
 }
 
 bool TailMemory::is_short(std::size_t bytes, std::size_t usual) {
@@ -19,32 +21,20 @@ bool TailMemory::is_short(std::size_t bytes, std::size_t usual) {
   // The plan has no room for what tails have freed, either.
   constexpr double kNegligibleBytes = 32 << 20;
   most_bytes_ = std::max(most_bytes_, static_cast<double>(bytes));
-  if (lacks || most_bytes_ > std::max(room_, kNegligibleBytes)) give_back_what_is_free();
+  if (lacks || most_bytes_ > std::max(room(), kNegligibleBytes)) give_back_what_is_free();
   return lacks;
 }
 
 void TailMemory::measure_room() {
-  // The rest is for the copies that a repair or a founding makes of them.
-  constexpr double kShareOfSpare = 0.25;
-  // The process itself, blocks on their way to the disk, and written pages that it has yet to take.
-  constexpr double kUnplannedBytes = 48 << 20;
   const Blueprint& run = *context_.run;
-  // As in a local run, they may all be under one limit.
-  const auto is_here = [&](const NodeSpec& node) { return node.host == run.nodes[context_.self].host; };
-  auto spare = static_cast<double>(context_.host.memory_limit());
   planned_ = 0;
   for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
-    for (const Holder& holder : context_.placement.holders[module]) {
-      if (!holder.computes || !is_here(run.nodes[holder.node])) continue;
-      const double bytes = planned_bytes(run.model, run.wiring, run.plan, module);
-      spare -= bytes;
-      if (holder.node == context_.self) planned_ += bytes;
-    }
+    const Holder* holder = context_.placement.find(module, context_.self);
+    if (holder != nullptr && holder->computes)
+      planned_ += planned_bytes(run.model, run.wiring, run.plan, module);
   }
-  const auto sharers = static_cast<double>(std::ranges::count_if(run.nodes, is_here));
-  const double own_spare = spare / sharers - model_bytes(run.model);
-  room_ = kShareOfSpare * own_spare;
-  ceiling_ = planned_ + own_spare - kUnplannedBytes;
+  spare_ = spare_bytes(run, run.wiring, context_.placement, context_.self, context_.host.memory_limit());
+  context_.claimed_memory->set_room(static_cast<std::int64_t>(claimable_of(spare_)));
 }
 
 // Blocks are recovered, fetched and computed by different threads, and each one's arena would keep the most

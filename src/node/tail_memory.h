@@ -18,13 +18,15 @@ class TailMemory {
 
  private:
   void measure_room();
+  double unclaimed() const { return spare_ - static_cast<double>(context_.claimed_memory->total()); }
+  // The rest is for the copies that a repair or a founding makes of the tails.
+  double room() const { return unclaimed() / 4; }
   void give_back_what_is_free();
 
   RunContext& context_;
   std::optional<std::int64_t> placement_version_;
-  double room_ = 0;     // under that placement
+  double spare_ = 0;    // under that placement
   double planned_ = 0;  // likewise, for this node's copies
-  double ceiling_ = 0;  // likewise, for tails however usual
   double most_bytes_ = 0;
   Nanos give_back_at_ = 0;
   Lifeline lifeline_;

@@ -20,6 +20,7 @@ class Tenure {
   void hear(const EndNotice& ended);
   // Each takes the progress that the node has heard of since.
   bool keeps_cluster(const Progress& heard) const;
+  bool knows_of_end(const Progress& heard) const { return newest(heard).over() || missed_end(heard); }
   // It was ended without this node, whose log does not say so yet.
   bool missed_end(const Progress& heard) const;
   const EndNotice& ended() const { return ended_.value(); }

@@ -37,7 +37,8 @@ TickPort::TickPort(const RunContext& context)
     : context_(context),
       host_(context.host.tick_host()),
       view_(present_view()),
-      scheduler_(std::make_shared<Scheduler>(host_, context.self, context.run, view_)),
+      scheduler_(
+          std::make_shared<Scheduler>(host_, context.self, context.run, view_, context.claimed_memory)),
       sealed_(context.run->model.sensors.size(), context.run->options.first_tick) {
   host_->drive(scheduler_);
 }

@@ -8,6 +8,9 @@ namespace {
 constexpr double kNeuronBytes = 8;
 constexpr double kStoredSynapseBytes = 2;
 constexpr double kSpikeListBytes = 24;
+constexpr double kStimulusBytes = sizeof(Stimulus) + 32;  // with its group's ranges
+// A node that takes in or passes on a setup has it decoded, packed, framed as a file and in a message.
+constexpr double kCopiesOfSetup = 4;
 
 // Of a plastic projection. A test holds the first two to the engine's.
 constexpr double kWeightBytes = 4;
@@ -62,14 +65,18 @@ double planned_bytes(const Model& model, const Wiring& wiring, const Plan& plan,
 }
 
 double model_bytes(const Model& model) {
-  auto bytes = static_cast<double>(model.projections.size() * sizeof(Projection));
+  auto once = static_cast<double>(model.projections.size() * sizeof(Projection));
+  double arrays = kStimulusBytes * static_cast<double>(model.stimuli.size());
   for (const ModuleSpec& module : model.modules) {
     for (const Population& population : module.populations) {
+      once += kSpikeListBytes * static_cast<double>(population.spike_ticks.size());
       for (const std::vector<Tick>& ticks : population.spike_ticks)
-        bytes += kSpikeListBytes + static_cast<double>(ticks.size() * sizeof(Tick));
+        arrays += static_cast<double>(ticks.size() * sizeof(Tick));
+      for (const auto& [name, values] : population.listed)
+        arrays += static_cast<double>(values.size() * sizeof(double));
     }
   }
-  return bytes;
+  return once + kCopiesOfSetup * arrays;
 }
 
 std::vector<double> node_bytes(const Model& model, const Costs& costs, const Plan& plan, std::size_t nodes,

@@ -13,7 +13,7 @@ double least_bytes(const Model& model, const Wiring& wiring, ModuleId module);
 // Of one computing copy: what the plan says, if it does.
 double planned_bytes(const Model& model, const Wiring& wiring, const Plan& plan, ModuleId module);
 
-// The memory that the decoded model, less its synapse lists, takes on every node.
+// The most that the model, less its synapse lists, takes on every node, whether that computes or not.
 double model_bytes(const Model& model);
 
 // By node: the model, the copies that it computes, and the tails of those that it only stores.

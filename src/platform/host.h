@@ -88,6 +88,8 @@ class Host {
   virtual std::uint64_t bytes_received(Peer /*from*/, Channel /*channel*/) { return 0; }
   // Makes that node the next Peer, and says whether it could.
   virtual bool add_peer(const Address& /*address*/) { return false; }
+  // Later calls to that node go there.
+  virtual void move_peer(NodeId /*node*/, const Address& /*address*/) {}
   // Applies to all later messages.
   virtual void impair_links(const LinkConditions& conditions) = 0;
   // How many packets were sent a second time, as a host may do while its network loses some.

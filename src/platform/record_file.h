@@ -9,7 +9,7 @@
 
 namespace myelin {
 
-inline constexpr std::uint16_t kStoreVersion = 4;  // of new files
+inline constexpr std::uint16_t kStoreVersion = 5;  // of new files
 inline constexpr std::uint16_t kOldestStoreVersion = 1;
 
 enum class FileKind : std::uint16_t {

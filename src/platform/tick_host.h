@@ -61,6 +61,8 @@ class TickHost {
                        std::function<void()> done) = 0;
 
   virtual Nanos now() = 0;
+  // By a clock that, unlike now(), goes on while the machine is suspended.
+  virtual Nanos since_boot() { return now(); }
   // Up to so many compute threads that sleep, or are about to, look for a task again.
   virtual void wake(unsigned threads) = 0;
   // Nothing waits for this compute thread, so it may give its core to one that something does wait for.

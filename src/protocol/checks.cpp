@@ -64,6 +64,9 @@ void check(const Setup& setup, const entry::Seal& seal) {
 void check(const Setup& setup, const entry::Save& save) {
   MYELIN_WELL_FORMED(save.from < save.to && is_time(save.finished));
   MYELIN_WELL_FORMED(save.digests.size() == setup.model.part_count());
+  MYELIN_WELL_FORMED(save.spikes_by_block.empty() ||
+                     std::ssize(save.spikes_by_block) ==
+                         (save.to - 1) / kBlockTicks - save.from / kBlockTicks + 1);
   for (const NodeUsage& usage : save.usage)
     MYELIN_WELL_FORMED(is_node(setup, usage.node) && is_time(usage.round_trip));
   for (const TimeLoss& loss : save.losses) MYELIN_WELL_FORMED(is_time(loss.us));
@@ -81,7 +84,9 @@ void check(const Setup& setup, const entry::Place& place) {
   for (const entry::Move& move : place.moves) check(setup, move);
 }
 
-void check(const Setup& /*setup*/, const entry::Lease& lease) { MYELIN_WELL_FORMED(is_tick(lease.to)); }
+void check(const Setup& /*setup*/, const entry::Lease& lease) {
+  MYELIN_WELL_FORMED(is_tick(lease.to) && is_tick(lease.ahead) && is_tick(lease.failing));
+}
 
 void check(const Setup& setup, const entry::Note& note) {
   MYELIN_WELL_FORMED(!note.standing || is_node(setup, note.standing->node));
@@ -274,6 +279,7 @@ void check_progress(const Setup& setup, const Progress& progress) {
   const Totals& totals = progress.totals;
   MYELIN_WELL_FORMED(progress.phase <= Phase::kFailed && is_origin(progress.origin) &&
                      is_tick(progress.leased));
+  MYELIN_WELL_FORMED(is_tick(progress.ahead) && is_tick(progress.savable_ahead) && is_tick(progress.failing));
   MYELIN_WELL_FORMED(is_in_run(progress.hold) && is_in_run(progress.end) && is_in_run(progress.saved));
   MYELIN_WELL_FORMED(progress.sealed.size() == setup.model.sensors.size() &&
                      std::ranges::all_of(progress.sealed, is_in_run));

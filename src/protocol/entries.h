@@ -137,9 +137,11 @@ struct Save {
   std::vector<TimeLoss> losses;  // of its last tick, for the next leader to go on from
   // The ticks of all modules that one holder had computed and the others had only copied.
   std::uint64_t computed_once = 0;
-  Bytes packed_overruns;  // see protocol/timings.h. Only readers unpack them
+  Bytes packed_overruns;         // see protocol/timings.h. Only readers unpack them
+  MostlyNarrow spikes_by_block;  // of all that it touches, unless they are few
   MYELIN_FIELDS(from, to, activity, lateness_us, overruns, finished, usage, digests, absent, blames, loops,
-                losses, computed_once, packed_overruns)
+                losses, computed_once, packed_overruns, spikes_by_block)
+  static constexpr std::size_t kFixedFields = 14;
 };
 
 // Readers could have the ticks before `to` at that time.
@@ -187,10 +189,14 @@ struct Note {
   MYELIN_FIELDS(saved, text, standing, members, founding, newcomer, draining)
 };
 
-// Steps in lock-step may return up to this tick. Only a model without inputs has these, for want of seals.
+// How far steps in lock-step go, where the seals do not tell. Each field is as in Progress.
 struct Lease {
-  Tick to = 0;
-  MYELIN_FIELDS(to)
+  Tick to = 0;  // they may return up to this tick
+  Tick ahead = 0;
+  Tick failing = kMaxTick;
+  MYELIN_FIELDS(to, ahead, failing)
+  static constexpr std::size_t kFixedFields = 1;
+  bool operator==(const Lease&) const = default;
 };
 
 }  // namespace entry

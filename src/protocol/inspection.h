@@ -26,8 +26,9 @@ struct Inspect {
   // The start of the chunk to read of every module, and that of the input log's.
   Tick tick = kLogs;
   std::int64_t entry = kLogs;
-  Tick saved = 0;  // as the asker knows it
-  MYELIN_FIELDS(tick, entry, saved)
+  Tick saved = 0;      // as the asker knows it
+  bool brief = false;  // with the logs: other files are not read for damage
+  MYELIN_FIELDS(tick, entry, saved, brief)
   bool operator==(const Inspect&) const = default;
 
   bool of_logs() const { return tick == kLogs; }
@@ -39,7 +40,8 @@ struct Inspection {
   Bytes inventory;                    // an archive::Inventory. That of chunks lists only the damaged ones
   std::vector<std::string> problems;  // with the disk, and not with the run's files
   bool at_work = false;               // this is no answer yet. With a problem, the disk hangs
-  MYELIN_FIELDS(request, held, inventory, problems, at_work)
+  bool draining = false;              // or drained, so its copies may go at any time
+  MYELIN_FIELDS(request, held, inventory, problems, at_work, draining)
 };
 
 }  // namespace msg

@@ -118,7 +118,8 @@ constexpr Tick oldest_usual_marker(Tick sealed, Tick saved) {
 }
 
 struct Offer {
-  // All but the first are for runs that wait for their sensors. kRepeat stands for the last sample.
+  // kNothing and kRepeat, which stands for the last sample, are for runs that wait for their sensors. kLate
+  // has missed its deadline already: in the run that is replayed, or by a clock that is gone.
   enum class Kind : std::uint8_t { kSample, kNothing, kLate, kRepeat };
   Sample sample;
   Kind kind = Kind::kSample;
@@ -257,8 +258,11 @@ struct Report {
   Nanos transit = 0;              // how long a bulletin takes from the leader to this node
   std::int64_t memory = 0;        // the bytes that the node may use, or 0 if it does not know
   std::vector<NodeId> unreached;  // its connections to these have failed, and they have not answered since
+  Tick failing = kMaxTick;        // the tick that `failure` is in, if the earlier ones can still be computed
+  std::map<ModuleId, std::int64_t> claimed_memory;  // the bytes that modules take beyond the plan
   MYELIN_FIELDS(sent, reading, round_trip, usage, placement_version, trouble, failure, voting, copies,
-                log_gap, serial, transit, memory, unreached)
+                log_gap, serial, transit, memory, unreached, failing, claimed_memory)
+  static constexpr std::size_t kFixedFields = 14;
 };
 
 // Stands for a report.
@@ -457,7 +461,10 @@ struct Restoring {
 struct KeepSteps {
   std::uint64_t clock = 0;
   Tick to = 0;
-  MYELIN_FIELDS(clock, to)
+  Tick ahead = 0;                // as in Progress
+  bool reaches_failure = false;  // a step that is ahead of another program waits for Progress::failing
+  MYELIN_FIELDS(clock, to, ahead, reaches_failure)
+  static constexpr std::size_t kFixedFields = 3;
 };
 
 // How Progress::failure begins if a stop could not save them.
@@ -498,7 +505,9 @@ struct StatusRequest {
   // If not 0, the node answers from its disk, as if that many entries of its log were marked as committed.
   std::int64_t adopted = 0;
   std::uint32_t nodes = UINT32_MAX;  // that the asker knows `generation` to have
-  MYELIN_FIELDS(sent, placement_version, with_health, with_survey, generation, notes_from, adopted, nodes)
+  bool with_cluster = false;
+  MYELIN_FIELDS(sent, placement_version, with_health, with_survey, generation, notes_from, adopted, nodes,
+                with_cluster)
 
   bool lacks_roster_of(const Setup& setup) const {
     return std::pair(setup.generation, setup.own_nodes()) > std::pair(generation, nodes);
@@ -547,9 +556,10 @@ struct Status {
   std::int64_t notes_to = 0;      // it has told all before this entry
   bool saves_steps = false;       // leader only: a stop waits for that
   std::optional<Nanos> since_call_off;
+  std::vector<NodeSpec> cluster;  // if asked for: the nodes that this one knows, and has not retired
   MYELIN_FIELDS(role, pid, data, request_sent, reading, progress, placement, members, leader, halted, health,
                 threads, survey, surveying, replica, trouble, roster, awaits_order, notes, notes_to,
-                saves_steps, since_call_off)
+                saves_steps, since_call_off, cluster)
 };
 
 // About stored runs: see archive/messages.h.

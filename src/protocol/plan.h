@@ -36,7 +36,10 @@ struct NodeSpec {
   std::string zone;
   std::uint32_t machine = 0;  // nodes with the same number fail together
   float speed = 1;            // of a thread, against the cluster's usual one
-  bool retired = false;       // in a client: the cluster no longer has this node of the run. Not stored
+  bool retired = false;       // in a client: it does without this node of the run. Not stored
+  // Only because its cluster file lacks the name. That gives the node up only if the other nodes have retired
+  // it.
+  bool unlisted = false;
   Conditions conditions;
   double memory = 0;     // the bytes that it may use, if a survey has found them. Not stored
   double free_disk = 0;  // likewise, in its data folder

@@ -14,9 +14,10 @@ namespace myelin::msg {
 inline constexpr Nanos kLongestLeave = 60 * kSecond;
 
 struct HoldingsRequest {
-  bool leave = false;  // the node first stops taking part in the run, so that the answer stays true
-  Bytes setup_file{};  // for one that has a log, and no setup to read it by
-  MYELIN_FIELDS(leave, setup_file)
+  bool leave = false;   // the node first stops taking part in the run, so that the answer stays true
+  Bytes setup_file{};   // for one that has a log, and no setup to read it by
+  bool lapses = false;  // the leave, soon after the command's connection has ended
+  MYELIN_FIELDS(leave, setup_file, lapses)
 };
 
 // The ticks at which a disk can rebuild a module's state: [base, end].
@@ -58,7 +59,10 @@ struct Holdings {
   ParcelName large_log;               // on the wire, in place of `log`
   std::map<ModuleId, Tick> furthest;  // the end of the last block or chunk, be it of use or not
   std::int64_t memory = 0;            // as in a report
-  MYELIN_FIELDS(left, running, threads, roster, known, log, states, replica, large_log, furthest, memory)
+  bool draining = false;              // or drained: it takes part in a founding, and gets no work from it
+  std::vector<NodeSpec> cluster;      // as in a status
+  MYELIN_FIELDS(left, running, threads, roster, known, log, states, replica, large_log, furthest, memory,
+                cluster, draining)
 };
 
 // To a node that has left the run. Answered by Opened.

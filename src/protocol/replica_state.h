@@ -4,7 +4,7 @@
 #include <string>
 #include <tuple>
 
-#include "base/types.h"
+#include "protocol/setup.h"
 
 namespace myelin {
 
@@ -43,9 +43,12 @@ struct ReplicaState {
   bool over_at_end = false;           // no entry past the commit mark reopens the run
   bool voting = false;                // it has been admitted since its node last started
   bool spoiled = false;               // its file ends in a record that no write that was cut short explains
+  std::vector<Founding> foundings{};  // of its setup, without the sealed marks
+  std::uint64_t clock = 0;            // under which it has saved the ticks from `hold` on
+  Tick hold = 0;
   MYELIN_FIELDS(log, generation, founded, entries, saved, over, position, commit, epoch, epoch_start, members,
                 predecessors, written_off, saved_at_end, sealed_at_end, readable, given_up, over_at_end,
-                voting, spoiled)
+                voting, spoiled, foundings, clock, hold)
 
   bool silent() const { return log == Log::kSilent; }
   bool has_log() const { return log > Log::kNone; }

@@ -15,7 +15,7 @@ void readdress(std::vector<NodeSpec>& nodes, std::span<const NodeSpec> cluster) 
   }
   for (NodeSpec& node : nodes) {
     const auto found = listed.find(node.name);
-    node.retired = found == listed.end();
+    node.retired = node.unlisted = found == listed.end();
     if (node.retired) {
       // It may be listed again.
       node.machine = machine_at.try_emplace(node.host, unused_machine++).first->second;
@@ -33,6 +33,20 @@ void fit_nodes(Setup& setup, std::span<const NodeSpec> cluster) {
   readdress(setup.nodes, cluster);
   for (const NodeSpec& node : cluster) {
     if (std::ranges::count(setup.stored_nodes, node.name, &NodeSpec::name) == 0) setup.nodes.push_back(node);
+  }
+}
+
+void take_in(std::vector<NodeSpec>& nodes, std::span<const NodeSpec> others) {
+  for (const NodeSpec& other : others) {
+    const auto known = std::ranges::find(nodes, other.name, &NodeSpec::name);
+    if (known == nodes.end()) {
+      const std::uint32_t machine = machine_among(nodes, other, {});
+      nodes.emplace_back(other).machine = machine;
+    } else if (known->unlisted && !other.retired) {
+      known->host = other.host;
+      known->port = other.port;
+      known->retired = known->unlisted = false;
+    }
   }
 }
 

@@ -12,6 +12,8 @@ namespace myelin {
 void readdress(std::vector<NodeSpec>& nodes, std::span<const NodeSpec> cluster);
 // Also appends the cluster's other nodes, as outsiders.
 void fit_nodes(Setup& setup, std::span<const NodeSpec> cluster);
+// Adds nodes that a cluster file lacks, as other nodes have told of them.
+void take_in(std::vector<NodeSpec>& nodes, std::span<const NodeSpec> others);
 
 // The names of those in `nodes` that have its machine's number.
 std::vector<std::string> on_machine_of(const NodeSpec& node, std::span<const NodeSpec> nodes);

@@ -1,6 +1,7 @@
 #include "protocol/run_clock.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace myelin {
 
@@ -25,6 +26,29 @@ void RunClock::start(msg::ClockReading reading, Nanos local) {
   clock_ = reading.clock;
   offset_ = reading.time - local;
   keep(local);
+}
+
+void RunClock::doubt(Nanos local) {
+  // A leader takes this long to find that it was deposed in its sleep.
+  constexpr Nanos kJustWoken = kSecond;
+  if (std::exchange(woke_, INT64_MIN) < local - kJustWoken || clock_ == 0) return;
+  doubted_ = std::exchange(clock_, 0);
+}
+
+void RunClock::trust() {
+  if (clock_ == 0) clock_ = doubted_;
+}
+
+// This machine's clock stands still in a suspend, and until the next round trip its ticks would seem
+// punctual.
+void RunClock::catch_up(msg::ClockReading reading, Nanos received) {
+  // More than the sender's estimate can be off.
+  constexpr Nanos kLeastStep = 10 * kMillisecond;
+  if (!knows(reading.clock) || reading.time <= std::max(at_most(received), time(received)) + kLeastStep)
+    return;
+  offset_ = reading.time - received;
+  bound_ = {received, reading.time};
+  has_kept_ = false;
 }
 
 void RunClock::observe(msg::ClockReading reading, Nanos sent, Nanos received) {

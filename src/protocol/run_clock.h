@@ -21,6 +21,8 @@ class RunClock {
   // A reading that was asked for at `sent` and came at `received`, both local. The caller makes sure that
   // it is of the current clock: one of another replaces all that was known.
   void observe(msg::ClockReading reading, Nanos sent, Nanos received);
+  // A reading that nobody asked for, which shows only that the clock has passed it.
+  void catch_up(msg::ClockReading reading, Nanos received);
   // Sets it, for a machine that is to keep the time.
   void start(msg::ClockReading reading, Nanos local);
   // This machine keeps the time, so its estimate is exact.
@@ -28,6 +30,12 @@ class RunClock {
     bound_ = {local, time(local)};
     has_kept_ = true;
   }
+  // This machine's clock has just stood still in a suspend.
+  void wake(Nanos local) { woke_ = local; }
+  // For a machine that does not keep the time. If it has just woken, it no longer knows the clock.
+  void doubt(Nanos local);
+  // Goes by the doubted clock after all, since no machine has a better one.
+  void trust();
 
  private:
   struct Bound {
@@ -38,6 +46,8 @@ class RunClock {
   void note_round_trip(Nanos round_trip);
 
   std::uint64_t clock_ = 0;
+  std::uint64_t doubted_ = 0;
+  Nanos woke_ = INT64_MIN;
   Nanos offset_ = 0;
   Bound bound_;
   bool has_kept_ = false;

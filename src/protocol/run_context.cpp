@@ -57,7 +57,10 @@ void RunContext::adopt(const Progress& newer, const Placement* placed) {
   if (placed != nullptr && placed->version > placement.version) state_.placement = *placed;
   if (newer.entries <= progress.entries) return;
   // A resume gives the operator's repairs a chance. What still holds is found again.
-  if (newer.clock != progress.clock && progress.phase == Phase::kFailed) state_.failure.clear();
+  if (newer.clock != progress.clock && (progress.phase == Phase::kFailed || failing < kMaxTick)) {
+    state_.failure.clear();
+    state_.failing = kMaxTick;
+  }
   const Tick known = progress.saved;  // a shipment may have told of a later mark
   state_.progress = newer;
   state_.logged_saved = newer.saved;
@@ -68,6 +71,12 @@ void RunContext::adopt(const msg::PlacementChanges& changes) {
   if (placement.version < changes.since || placement.version >= changes.version) return;
   for (const auto& [version, move] : changes.moves) apply_move(move, state_.placement);
   state_.placement.version = changes.version;
+}
+
+void RunContext::fail(std::string reason, Tick tick) {
+  if (!failure.empty() && tick < kMaxTick && (failing <= tick || failing == kMaxTick)) return;
+  state_.failure = std::move(reason);
+  state_.failing = tick;
 }
 
 void RunContext::hear_leader(const std::vector<NodeId>& its_members) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "platform/host.h"
+#include "protocol/claimed_memory.h"
 #include "protocol/failure_domains.h"
 #include "protocol/run_clock.h"
 
@@ -43,6 +44,7 @@ class RunContext {
     Nanos led_since = kNever;
     Usage sent;
     std::string failure;
+    Tick failing = kMaxTick;
     Nanos restoring_at = INT64_MIN;
   };
   State state_;
@@ -55,6 +57,7 @@ class RunContext {
   Host& host;
   const NodeId self;
   const std::shared_ptr<const Blueprint>& run = state_.run;
+  const std::shared_ptr<ClaimedMemory> claimed_memory = std::make_shared<ClaimedMemory>();
   void add_nodes(std::shared_ptr<const Blueprint> longer) { state_.run = std::move(longer); }
 
   // --- Local time.
@@ -114,12 +117,17 @@ class RunContext {
   Nanos run_time() const { return clock.time(now); }
   void start_clock(msg::ClockReading reading, Nanos local) { state_.clock.start(reading, local); }
   void keep_clock() { state_.clock.keep(now); }
+  void note_suspend() { state_.clock.wake(now); }
+  void doubt_clock() { state_.clock.doubt(now); }
+  void trust_clock() { state_.clock.trust(); }
+  void catch_up_with_clock(msg::ClockReading reading) { state_.clock.catch_up(reading, now); }
   // Returns false, and does nothing, unless the reading is of the run's present clock.
   bool follow_clock(msg::ClockReading reading, Nanos asked_at);
 
   // --- A reason to stop the run, for the leader. Only a resume clears it.
   const std::string& failure = state_.failure;
-  void fail(std::string reason) { state_.failure = std::move(reason); }
+  const Tick& failing = state_.failing;  // as in msg::Report
+  void fail(std::string reason, Tick tick = kMaxTick);
   // When a command last said that it recomputes what is lost.
   const Nanos& restoring_at = state_.restoring_at;
   void hear_of_restoring() { state_.restoring_at = now; }

@@ -68,7 +68,7 @@ Founding inherited(std::span<const Founding> foundings, std::uint32_t from, std:
   if (from != 0 && from < to && std::ranges::count(foundings, from, &Founding::generation) == 0)
     return {to, 0, 0, true};
   Founding least;
-  for (const auto& [generation, entries, saved, lossy, sealed] : foundings) {
+  for (const auto& [generation, entries, saved, lossy, sealed, overruled] : foundings) {
     if (generation <= from || generation > to) continue;
     least = {generation, std::min(least.entries, entries), std::min(least.saved, saved), least.lossy || lossy,
              std::move(least.sealed)};

@@ -87,7 +87,10 @@ struct Founding {
   // By sensor, or empty. The same holds for a disk that has passed their horizon: see
   // control/founding/horizon.h.
   std::vector<Tick> sealed{};
-  MYELIN_FIELDS(generation, entries, saved, lossy, sealed)
+  // Generations that it does not descend from, and that its command knew of. The operator gave their disks
+  // up.
+  std::vector<std::uint32_t> overruled{};
+  MYELIN_FIELDS(generation, entries, saved, lossy, sealed, overruled)
 };
 
 // How much of the history of generation `from` is also that of `to`. None, if it is not among its ancestors.

@@ -27,8 +27,10 @@ struct Enqueue {
 // The nodes of the cluster file as it is now.
 struct Peers {
   std::vector<NodeSpec> listed;
-  std::string drained;  // one of them that no run needs any more
-  MYELIN_FIELDS(listed, drained)
+  std::string drained;                   // one of them that no run needs any more
+  std::vector<std::string> retired{};    // by `cluster up`: its file lacks them, and they do not answer
+  std::vector<std::string> answering{};  // to the command, at the addresses listed
+  MYELIN_FIELDS(listed, drained, retired, answering)
 };
 
 // A drain that has not been finished ends with its command.
@@ -66,7 +68,9 @@ struct Occupant {
 struct Departure {
   bool done = false;
   std::string obstacle;
-  MYELIN_FIELDS(done, obstacle)
+  std::string awaited;       // what it waits for, unless that may rightly take long without any headway
+  std::int64_t headway = 0;  // changes while the run gets on with it
+  MYELIN_FIELDS(done, obstacle, awaited, headway)
 };
 
 struct Occupancy {
@@ -76,9 +80,16 @@ struct Occupancy {
   std::uint64_t last_ticket = 0;
   Service service = Service::kInService;
   Departure departure;
-  Allotment allotment;            // of the node's run, in the answer to Peers
-  std::vector<Occupant> waiting;  // told to a command that has no place among them
-  MYELIN_FIELDS(serial, occupant, last_ticket, service, departure, allotment, waiting)
+  Allotment allotment;             // of the node's run, in the answer to Peers
+  std::vector<Occupant> waiting;   // told to a command that has no place among them
+  bool service_is_stored = false;  // a restart would find it drained, or not, as it is now
+  std::string storing_error;       // why it is not
+  std::string disk_trouble;
+  // It takes part in that run and knows of no end. After a restart, only members can tell if it goes on.
+  RunId open_run = 0;
+  std::uint32_t nodes_known = 0;  // grows when it is told of an added one
+  MYELIN_FIELDS(serial, occupant, last_ticket, service, departure, allotment, waiting, service_is_stored,
+                storing_error, disk_trouble, open_run, nodes_known)
 };
 
 // --- Between nodes.

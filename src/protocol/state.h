@@ -77,6 +77,9 @@ struct Newcomer {
   MYELIN_FIELDS(number, node)
 };
 
+// A run that keeps real time saves within so many ticks.
+inline constexpr Tick kHealthySavingLag = 200;
+
 struct Progress {
   std::int64_t entries = 0;  // applied so far: of two Progress, the one with more is newer
   Phase phase = Phase::kPreparing;
@@ -100,8 +103,16 @@ struct Progress {
   std::vector<NodeId> draining;      // they get no work, and hand over what they have
   Tick leased = 0;                   // by the greatest entry::Lease
   InputIndex inputs;
+  // In lock-step: where the last step ends that may have returned before another program supplied its ticks,
+  // and how many of those ticks need no further input.
+  Tick ahead = 0;
+  Tick savable_ahead = 0;
+  Tick failing =
+      kMaxTick;  // in lock-step: the first tick that a module is known to fail in, under this clock
   MYELIN_FIELDS(entries, phase, clock, origin, hold, end, saved, sealed, lateness_us, totals, failure,
-                last_digests, former_members, reopening, upkeep, newcomer, draining, leased, inputs)
+                last_digests, former_members, reopening, upkeep, newcomer, draining, leased, inputs, ahead,
+                savable_ahead, failing)
+  static constexpr std::size_t kFixedFields = 19;
 
   bool is_draining(NodeId node) const { return std::ranges::count(draining, node) > 0; }
   bool awaits_newcomer(std::size_t nodes) const { return newcomer && newcomer->number >= nodes; }
@@ -112,14 +123,18 @@ struct Progress {
   bool is_indexed() const { return inputs.entries >= recorded(); }
   // In lock-step: where the robot's last step ends.
   Tick stepped() const { return sealed.empty() ? end : std::min(end, std::ranges::min(sealed)); }
+  // In lock-step: how far the steps can be saved.
+  Tick savable() const { return std::min({std::max(stepped(), savable_ahead), failing, end}); }
   // In lock-step: no step that has returned ends later.
-  Tick returned_at_most() const { return sealed.empty() ? leased : std::ranges::min(sealed); }
+  Tick returned_at_most() const {
+    return sealed.empty() ? leased : std::max(std::ranges::min(sealed), ahead);
+  }
   Nanos start_of(Tick tick) const { return origin + tick * kTickLength; }
 };
 
 // Modules may be a sensor's delay ahead of a robot's step, but only steps are saved.
 inline Tick saving_end(const RunOptions& options, const Progress& progress) {
-  return options.lockstep ? progress.stepped() : progress.end;
+  return options.lockstep ? progress.savable() : progress.end;
 }
 
 struct Holder {

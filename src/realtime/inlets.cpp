@@ -1,6 +1,7 @@
 #include "realtime/inlets.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/errors.h"
 #include "protocol/dense_ticks.h"
@@ -16,6 +17,9 @@ constexpr Nanos kSweepGap = 20 * kMillisecond;
 // Several times what an ask costs both sides, or a node with very many feeds would do nothing but ask.
 constexpr Nanos kRestForEachFeed = 10 * kMicrosecond;
 constexpr std::size_t kMostEarlyFrames = 16;
+// Of spikes that wait for modules: for all links together, though each may have the lesser.
+constexpr std::size_t kHoardBytes = 64 << 20;
+constexpr std::size_t kLeastHoardBytes = 1 << 20;
 
 }  // namespace
 
@@ -34,7 +38,12 @@ void Inlets::need_from(ModuleId module, Tick tick) {
       open_.push_back(feed);
       sweep_at_ = now_;
     }
-    first_needed < heard.from() ? heard.reset(first_needed) : heard.drop_before(first_needed);
+    const bool goes_back = first_needed < heard.from();
+    goes_back ? heard.reset(first_needed) : heard.drop_before(first_needed);
+    if (Tick& until = inlets_[feed].sated_until; until >= 0 && (goes_back || first_needed >= until)) {
+      until = -1;
+      review_suppliers();
+    }
     while (heard.to() < context_.run->options.first_tick) heard.push({});
   }
 }
@@ -67,7 +76,18 @@ void Inlets::receive(NodeId from, const msg::Frames& frames) {
     std::vector<Frame>& early = inlets_[frame.feed].early;
     for (; !early.empty() && early.front().from <= heard.to(); early.erase(early.begin()))
       take(frame.feed, early.front().from, early.front().to, early.front().data);
+    if (heard.to() - heard.from() > kFeedHistory) check_hoard(frame.feed);
   }
+}
+
+// It listens again when half is used, so that the module need not wait.
+void Inlets::check_hoard(FeedId id) {
+  const Track& heard = context_.heard[id];
+  if (context_.run->feeds[id].kind != Feed::Kind::kLink ||
+      heard.bytes() <= std::max(kHoardBytes / open_.size(), kLeastHoardBytes))
+    return;
+  inlets_[id].sated_until = std::max<Tick>(std::midpoint(heard.from(), heard.to()), 0);
+  review_suppliers();
 }
 
 void Inlets::take_logged(const Block& block) {
@@ -143,6 +163,7 @@ void Inlets::ask(FeedId feed, Supplier& supplier) {
 void Inlets::choose_suppliers(FeedId id, std::vector<NodeId>& nodes) {
   const Feed& feed = context_.run->feeds[id];
   nodes.clear();
+  if (inlets_[id].sated_until >= 0) return;
   if (feed.kind == Feed::Kind::kSensor) {
     nodes = view_.members;
   } else {

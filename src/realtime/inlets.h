@@ -13,6 +13,8 @@ namespace myelin {
 // A link is taken from every computing copy of its sender, so that one which is slow, stalled or gone delays
 // nothing. A copy on this node is enough by itself while it keeps up. A sensor is taken from all members of
 // the input log.
+//
+// A link whose sender is far ahead is not listened to for a while. The sender keeps what is not saved.
 class Inlets {
  public:
   // `view` and `now` are the scheduler's.
@@ -44,12 +46,14 @@ class Inlets {
   struct Inlet {
     bool open = false;
     bool own_is_stuck = false;  // the sender's copy on this node
+    Tick sated_until = -1;      // it has no suppliers before its track begins there
     std::vector<Supplier> suppliers;
     std::vector<Frame> early;  // that have overtaken others, by their first tick
   };
 
   bool note_frame(NodeId from, const Frame& frame);
   void take(FeedId id, Tick from, Tick to, ByteView data);
+  void check_hoard(FeedId id);
   void keep_early(const Frame& frame);
   Nanos patience(NodeId node) const;
   Nanos rested(Nanos gap) const;

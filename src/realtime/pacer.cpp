@@ -17,7 +17,11 @@ Pacer::Gate Pacer::gate(Nanos now, Tick step) const {
 }
 
 std::int64_t Pacer::lateness_us(Tick tick, Nanos now) const {
-  if (!options_.paced || !view_.running() || tick < view_.hold || tick >= view_.end) return kUntimed;
+  if (!options_.paced || tick >= view_.end) return kUntimed;
+  // The last clock had sealed up to `hold`. A run that was on time only repeats what it had finished then.
+  if (tick < view_.hold)
+    return view_.resumed_late ? (view_.hold - tick) * kTickLength / kMicrosecond : kUntimed;
+  if (!view_.running()) return kUntimed;
   const Nanos late = now - view_.start_of(tick + 1);
   return std::max(late / kMicrosecond, kUntimed + 1);
 }

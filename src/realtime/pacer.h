@@ -17,7 +17,7 @@ class Pacer {
   // Ticks are let through `step` at a time.
   Gate gate(Nanos now, Tick step = 1) const;
 
-  // Of a tick that is finished now, or kUntimed.
+  // Of a tick that is finished now, or kUntimed. If its clock is gone, by when that ended.
   std::int64_t lateness_us(Tick tick, Nanos now) const;
 
  private:

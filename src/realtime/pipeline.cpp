@@ -101,6 +101,15 @@ std::optional<Task> Pipeline::task_at_front(Tick tick, Nanos now) {
   return Task{this, Kind::kCutStub, tick, 0, cost};
 }
 
+// A copy that is behind its own log leaves the new ticks to its twin. But that one may be gone, or be behind
+// the same log. So it gives way only until the other modules have left the log's end well behind.
+std::int64_t Pipeline::rank_of_giving_way(Tick tick) const {
+  constexpr Tick kMostLead = 8 * kBlockTicks;
+  const Tick needed = needed_from;
+  if (tick >= needed) return 0;
+  return turn > 0 ? 2 * kMaxTick * (1 + turn) : 2 * (needed + kMostLead - tick);
+}
+
 // Any task of another module at the same tick goes first, since that needs no waiting.
 std::int64_t Pipeline::rank_of_help() const { return 2 * tick() + kLoyalty + 1 + rank_of_giving_way(tick()); }
 
@@ -192,6 +201,8 @@ void Pipeline::begin_timing(const Task& task) {
   times.ready = std::min(ready_at_.load(), task.began);
   times.began = task.began;
   times.thread_time = 0;
+  times.takes_over = !passed_log_ && task.tick >= logged_end;
+  if (times.takes_over) passed_log_ = true;
 }
 
 // They all count as finished when it ends. But with many in hand nobody waits for the first, and a module's
@@ -211,9 +222,17 @@ void Pipeline::work(Task& task, const RunView& view) {
   const std::string failure = Stepper::failure_of([&] { compute(task, view); });
   if (failure.empty()) return;
   halted_ = true;
-  task.kind = Kind::kOpen;
-  task.stop = task.tick;
-  context_.host->post_back(std::bind_front(&RunnerOutput::report_failure, output_, failure));
+  Tick tick = kMaxTick;
+  if (task.kind == Kind::kSlice) {
+    tick = task.tick;
+    for (Tick known = failing_; tick < known && !failing_.compare_exchange_weak(known, tick);) {
+    }
+  } else {
+    if (task.kind == Kind::kWhole) tick = stepper_->tick();
+    task.kind = Kind::kOpen;
+    task.stop = task.tick;
+  }
+  context_.host->post_back(std::bind_front(&RunnerOutput::report_failure, output_, failure, tick));
 }
 
 void Pipeline::run_whole(const Task& task) {
@@ -248,7 +267,8 @@ void Pipeline::compute(Task& task, const RunView& view) {
     case Kind::kPiece:
       return stepper_->engine().work(task.index);
     case Kind::kSlice:
-      return stepper_->engine().advance(task.tick, task.index);
+      if (task.tick < failing_) stepper_->engine().advance(task.tick, task.index);
+      return;
     case Kind::kCloseBlock:
       for (Bytes& room : checkpoint_rooms_->take()) stepper_->rooms.push_back(std::move(room));
       // In a late run, waiting a block for fresh memory to be touched aside would cost more than it saves.
@@ -321,13 +341,17 @@ bool Pipeline::settle(const RunView& view) {
   };
   for (bool moved = false;; moved = true) {
     if (can_take(sending_, front_.tick(), true)) {
-      stepper_->gather_sent(sending_.tick());
-      send(view);
+      if (sending_.tick() < failing_) {
+        stepper_->gather_sent(sending_.tick());
+        send(view);
+      }
       sending_.release(sending_.tick() + 1);
     } else if (can_take(closing_, sending_.tick(), false)) {
       const Tick tick = closing_.tick();
-      stepper_->close();
-      closed(tick, tick + 1, view);
+      if (tick < failing_) {
+        stepper_->close();
+        closed(tick, tick + 1, view);
+      }
       closing_.release(tick + 1);
     } else {
       return moved;

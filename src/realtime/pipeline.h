@@ -83,6 +83,7 @@ class Pipeline {
   std::atomic<Tick> limit = 0;                 // the first tick that may not begin
   std::atomic<Tick> round_end = 0;             // no link is sent before it
   std::atomic<Tick> needed_from = 0;           // nobody waits for earlier ticks, which therefore give way
+  std::atomic<Tick> logged_end = 0;            // earlier ticks are recomputed
   std::atomic<Tick> turn = 0;                  // among the copies that give way
   std::atomic<Tick> stepped = 0;               // a robot's step ends here, and must be saved
   std::atomic<bool> wants_checkpoint = false;  // within two blocks
@@ -128,9 +129,7 @@ class Pipeline {
   std::optional<Task> task_at_front(Tick tick, Nanos now);
   std::int64_t rank_of_help() const;
   void run_whole(const Task& task);
-  std::int64_t rank_of_giving_way(Tick tick) const {
-    return tick < needed_from ? 2 * kMaxTick * (1 + turn) : 0;
-  }
+  std::int64_t rank_of_giving_way(Tick tick) const;
   bool has_input(Tick tick);
   Tick take_intake(Tick tick, Tick stop);
   Tick ticks_for_a_task(Tick tick, const RunView& view) const;
@@ -168,6 +167,9 @@ class Pipeline {
   std::atomic<Nanos> ready_at_ = 0;
   std::atomic<bool> has_block_to_encode_ = false;
   std::atomic<bool> halted_ = false;
+  std::atomic<bool> passed_log_ = false;
+  // A slice has failed in it. From there on the open ticks pass their stages undone, so that halt() can end.
+  std::atomic<Tick> failing_ = kMaxTick;
 
   std::array<Timekeeper::Times, 2> times_;  // by the tick's parity
   Timekeeper timekeeper_{context_, module_};

@@ -23,7 +23,8 @@ struct RunView {
   Tick hold = 0;
   Tick end = 0;
   Tick saved = 0;
-  Tick stepped = 0;  // the end of a step or of the run, if that is saved in a stub
+  Tick stepped = 0;           // the end of a step or of the run, if that is saved in a stub
+  bool resumed_late = false;  // the ticks before `hold` were overdue when the last clock ended
 
   bool has_clock = false;
   Nanos clock_offset = 0;  // from this machine's clock to the run's
@@ -39,6 +40,9 @@ inline RunView::RunView(const RunContext& context, std::shared_ptr<const Placeme
       end(context.progress.end),
       saved(context.progress.saved),
       stepped(saves_stubs(context.run->options) ? saving_end(context.run->options, context.progress) : 0),
+      // Once the saved mark has come close, the ticks before it show the lateness.
+      resumed_late(context.logged_saved < hold &&
+                   (context.logged_saved + kHealthySavingLag < hold || context.progress.lateness_us > 0)),
       has_clock(context.has_clock()),
       clock_offset(context.clock.time(0)),
       placement(std::move(placed)),

@@ -26,8 +26,10 @@ void Runner::make_stepper(std::shared_ptr<const SynapseLists> lists) {
     const Holder* holder = placement.find(module, node);
     if (holder != nullptr && holder->computes) all += work[module];
   }
-  stepper_ = std::make_shared<Stepper>(context_.run, module_, context_.run->nodes[context_.self].threads,
-                                       std::move(lists), std::fmax(std::fmin(work[module_] / all, 1), 0));
+  stepper_ =
+      std::make_shared<Stepper>(context_.run, module_, context_.run->nodes[context_.self].threads,
+                                std::move(lists), std::fmax(std::fmin(work[module_] / all, 1), 0),
+                                std::bind_front(&ClaimedMemory::claim, context_.claimed_memory, module_));
   built_ = false;
 }
 
@@ -140,7 +142,7 @@ void Runner::submit(std::int64_t rank, std::function<void(Stepper&, Parallel&)> 
 void Runner::fail(const std::string& failure) {
   // One that could not be built ahead of a call is built again when it is loaded.
   if (!orders_.output) return;
-  context_.host->post_back(std::bind_front(&RunnerOutput::report_failure, orders_.output, failure));
+  context_.host->post_back(std::bind_front(&RunnerOutput::report_failure, orders_.output, failure, kMaxTick));
   halting_ = pipeline_ != nullptr;
   orders_.checkpoint.reset();
   pages_.clear();
@@ -208,6 +210,7 @@ Nanos Runner::steer(Tick paced_limit, std::uint32_t turn, Nanos now) {
     inlets_.need_from(module_, listening_from_ = tick);
   }
   const Tick limit = std::max(std::min(paced_limit, orders_.room_until), orders_.logged_end);
+  set(pipeline.logged_end, orders_.logged_end);
   set(pipeline.limit, active && turn != Precedence::kSkips ? std::min(limit, orders_.pages_room_until) : 0);
   set(pipeline.turn, turn);
   if (orders_.output->follows != (turn > 0)) orders_.output->follows = turn > 0;

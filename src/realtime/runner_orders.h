@@ -19,10 +19,12 @@ struct RunnerOutput {
   std::atomic<bool> follows = false;
 
   // Used on the node's thread only.
-  void report_failure(const std::string& failure) const {
+  void report_failure(const std::string& failure, Tick in_tick) {
+    failing = in_tick;
     if (heeded) fail(failure);
   }
-  bool heeded = true;  // until the copy starts over or ends
+  Tick failing = kMaxTick;  // as in msg::Report
+  bool heeded = true;       // until the copy starts over or ends
   std::function<void(const BlockPtr&, const CheckpointPtr&, const PageFilePtr&)> take_block;
   CheckpointPtr midway;  // that it was asked for
   std::function<void()> absorbed_page;

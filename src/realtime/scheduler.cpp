@@ -8,8 +8,8 @@
 namespace myelin {
 
 Scheduler::Scheduler(std::shared_ptr<TickHost> host, NodeId self, std::shared_ptr<const Blueprint> run,
-                     RunView view)
-    : context_(std::make_shared<TickContext>(std::move(host), self, std::move(run))),
+                     RunView view, std::shared_ptr<ClaimedMemory> claims)
+    : context_(std::make_shared<TickContext>(std::move(host), self, std::move(run), std::move(claims))),
       agenda_{std::move(view)} {}
 
 std::unique_ptr<TickWorker> Scheduler::make_worker(unsigned thread) {

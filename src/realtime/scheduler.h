@@ -10,7 +10,8 @@ namespace myelin {
 // pacer's gate, and wakes as many compute threads as there is then work for.
 class Scheduler final : public TickActor {
  public:
-  Scheduler(std::shared_ptr<TickHost> host, NodeId self, std::shared_ptr<const Blueprint> run, RunView view);
+  Scheduler(std::shared_ptr<TickHost> host, NodeId self, std::shared_ptr<const Blueprint> run, RunView view,
+            std::shared_ptr<ClaimedMemory> claims = std::make_shared<ClaimedMemory>());
 
   // The node's thread posts these.
   void follow(RunView view);

@@ -40,11 +40,12 @@ std::span<const NeuronId> fired_within(std::span<const NeuronId> fired, NeuronRa
 }  // namespace
 
 Stepper::Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned threads,
-                 std::shared_ptr<const SynapseLists> lists, double share)
+                 std::shared_ptr<const SynapseLists> lists, double share, ClaimMemory claim_memory)
     : run_(std::move(run)),
       module_(module),
       threads_(threads),
       share_(share),
+      claim_memory_(std::move(claim_memory)),
       wiring_(run_->wiring.modules[module]),
       width_(spike_width(run_->model.module_of(module))),
       lists_(std::move(lists)) {
@@ -88,9 +89,14 @@ std::string Stepper::failure_of(const std::function<void()>& work) {
 void Stepper::build(Parallel& parallel) {
   if (!first_state_.empty()) return engine_->load(first_state_);
   engine_.reset();
-  engine_ =
-      Engine::build(run_->model, run_->wiring, module_,
-                    {run_->options.first_tick, threads_, lists_.get(), share_, run_->numerics}, parallel);
+  engine_ = Engine::build(run_->model, run_->wiring, module_,
+                          {.first_tick = run_->options.first_tick,
+                           .threads = threads_,
+                           .lists = lists_.get(),
+                           .share = share_,
+                           .numerics = run_->numerics,
+                           .claim_memory = claim_memory_},
+                          parallel);
   // Loading touches all of the state's memory, which the first tick would otherwise wait for.
   const Bytes state = engine_->save_unlearnt({});
   engine_->load(state);

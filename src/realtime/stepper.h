@@ -10,9 +10,10 @@ namespace myelin {
 class Stepper {
  public:
   // `lists` are those into the module that the run keeps apart. They are let go once it is built.
-  // `threads` and `share` are as in EngineOptions.
+  // `threads`, `share` and `claim_memory` are as in EngineOptions.
   Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned threads,
-          std::shared_ptr<const SynapseLists> lists = nullptr, double share = 1);
+          std::shared_ptr<const SynapseLists> lists = nullptr, double share = 1,
+          ClaimMemory claim_memory = {});
 
   void build(Parallel& parallel);
   // A checkpoint's pages go first, in order. Both throw DecodeError.
@@ -104,6 +105,7 @@ class Stepper {
   const ModuleId module_;
   const unsigned threads_;
   const double share_;
+  const ClaimMemory claim_memory_;
   const ModuleWiring& wiring_;
   // These count spikes, of which a neuron has one for each step.
   const NeuronId width_;

@@ -20,8 +20,9 @@ struct Agenda {
 // What all threads of the tick path share.
 class TickContext {
  public:
-  TickContext(std::shared_ptr<TickHost> machine, NodeId id, std::shared_ptr<const Blueprint> blueprint)
-      : host(std::move(machine)), self(id), run(std::move(blueprint)) {}
+  TickContext(std::shared_ptr<TickHost> machine, NodeId id, std::shared_ptr<const Blueprint> blueprint,
+              std::shared_ptr<ClaimedMemory> claims = std::make_shared<ClaimedMemory>())
+      : host(std::move(machine)), self(id), run(std::move(blueprint)), claimed_memory(std::move(claims)) {}
 
   // Not to this node itself.
   void send(Peer to, Message message) {
@@ -61,6 +62,7 @@ class TickContext {
   const std::shared_ptr<TickHost> host;
   const NodeId self;
   const std::shared_ptr<const Blueprint> run;
+  const std::shared_ptr<ClaimedMemory> claimed_memory;
 
   // The receiving thread writes the first two, and pipelines the others.
   std::vector<Track> heard{run->feeds.of_actuator(0)};  // by feed: from other nodes, or from the log

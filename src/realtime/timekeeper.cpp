@@ -20,15 +20,19 @@ std::int32_t microseconds(Nanos duration) {
 
 Timekeeper::Timekeeper(TickContext& context, ModuleId module)
     : context_(context),
+      suspends_(*context.host),
       cost_(static_cast<Nanos>(std::fmin(std::fmax(context.run->plan.work[module], 0), kMaxThreads) *
                                kTickLength)),
+      last_end_(context.host->now()),
       stalled_(static_cast<Nanos>(context.figures.stalled.nanos)),
       lateness_us_(kBlockTicks, kUntimed),
       holdups_{context.self, std::vector(kBlockTicks, kNoFeed), std::vector<std::int32_t>(kBlockTicks),
                std::vector<std::int32_t>(kBlockTicks)} {}
 
 void Timekeeper::finished(Tick from, Tick to, const Times& times, const RunView& view) {
+  const Nanos since_boot = context_.run->options.paced ? context_.host->since_boot() : 0;
   const Nanos now = context_.host->now();
+  const Nanos unseen = view.running() ? suspends_.unseen(since_boot, now, view) : 0;
   const Tick ticks = to - from;
   tasks_ = std::min(tasks_ + 1, kRecentTasks);
   cost_.store(cost() + (times.thread_time / ticks - cost()) / tasks_, std::memory_order_relaxed);
@@ -37,13 +41,15 @@ void Timekeeper::finished(Tick from, Tick to, const Times& times, const RunView&
   context_.figures.computing.add(now - std::max(times.began, last_end_), ticks);
   context_.figures.thread_time.add(times.thread_time, ticks);
 
-  if (from < view.end) finished_ = {view.has_clock ? view.clock : 0, now + view.clock_offset};
+  if (from < view.end) finished_ = {view.has_clock ? view.clock : 0, now + unseen + view.clock_offset};
   const Pacer pacer(context_.run->options, view);
   const Nanos stalled = context_.stalled_by(now);
   for (Tick tick = from; tick < to; ++tick) {
     const auto slot = static_cast<std::size_t>(tick % kBlockTicks);
-    lateness_us_[slot] = pacer.lateness_us(tick, now);
-    holdups_.waited_for[slot] = tick == from ? times.waited_for : kNoFeed;
+    lateness_us_[slot] = pacer.lateness_us(tick, now + unseen);
+    // A feed is charged with all that was lost since the tick before, which another copy may have finished.
+    const bool came_late = times.takes_over && microseconds(times.ready - last_end_) < lateness_us_[slot] / 2;
+    holdups_.waited_for[slot] = tick == from && !came_late ? times.waited_for : kNoFeed;
     holdups_.compute_us[slot] = microseconds(now - std::max(times.ready, std::exchange(last_end_, now)));
     holdups_.stalled_us[slot] = microseconds(stalled - std::exchange(stalled_, stalled));
   }

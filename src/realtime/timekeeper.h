@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/blocks.h"
+#include "realtime/suspend_watch.h"
 #include "realtime/tick_context.h"
 
 namespace myelin {
@@ -14,6 +15,7 @@ class Timekeeper {
     Nanos began = 0;
     std::atomic<Nanos> thread_time = 0;  // of all that worked on it
     std::uint64_t events = 0;
+    bool takes_over = false;  // it is the copy's first that its log does not have
   };
 
   Timekeeper(TickContext& context, ModuleId module);
@@ -31,9 +33,10 @@ class Timekeeper {
 
  private:
   TickContext& context_;
+  SuspendWatch suspends_;
   std::atomic<Nanos> cost_;
   double events_ = 0;
-  Nanos last_end_ = INT64_MIN;
+  Nanos last_end_;
   int tasks_ = 0;  // in that average: the plan's cost counts only until the first
   Nanos stalled_;  // the node's total by then
   MostlyNarrow lateness_us_;

@@ -114,4 +114,12 @@ void Track::drop_before(Tick tick) {
   if (tick > from()) from_ = tick;
 }
 
+std::size_t Track::bytes() const {
+  if (store_.latest() == nullptr) return 0;
+  std::size_t values = 0;
+  for (const Segment& segment : store_.latest()->segments)
+    values += segment.to > from() ? segment.capacity : 0;
+  return values * sizeof(std::uint32_t);
+}
+
 }  // namespace myelin

@@ -53,6 +53,8 @@ class alignas(64) Track {
   }
   // Past to(), it becomes empty and begins there.
   void drop_before(Tick tick);
+  // About what its ticks take.
+  std::size_t bytes() const;
 
  private:
   // The values of some successive ticks. They never move: copying all that a large module keeps would hold it

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "base/text.h"
+#include "client/folder/folder_json.h"
 #include "client/folder/run_files.h"
 #include "client/reports/rover_marks.h"
 #include "platform/posix/posix_files.h"
@@ -105,7 +106,7 @@ std::optional<RoverFigures> read_figures(const std::filesystem::path& run, Tick 
   if (!files->exists(run_file::kRoverFigures)) return std::nullopt;
   RoverFigures figures;
   try {
-    Json json = Json::parse(files->read(run_file::kRoverFigures));
+    Json json = read_folder_json(run / run_file::kRoverFigures);
     take_back(json, before);
     for_each_count(figures, [&](const char* key, auto& value) { json.at(key).get_to(value); });
     figures.body = read_body(json);

@@ -26,8 +26,14 @@ Value Attributes::Column::operator[](std::size_t row) const {
   return by_type_[rows_->type_of_[row]];
 }
 
+bool Attributes::Column::is_own(std::size_t row) const {
+  if (by_group_.empty()) return false;
+  const auto& [numbers, texts] = by_group_[rows_->group_of_[row]];
+  return !numbers.empty() || !texts.empty();
+}
+
 Attributes::Attributes(const Hdf5Object& population, const std::string& kind, const Setting& files)
-    : population_(population) {
+    : population_(population), asked_for_{kind + "_type_id", "population", "dynamics_params", "@library"} {
   read_types(kind + "_type_id", files.find(kind + "_types_file"));
   read_groups(kind);
 }
@@ -36,7 +42,7 @@ void Attributes::read_types(const std::string& id_name, const std::optional<Sett
   // Circuits without types have an empty name for the file, and -1 for each type.
   if (!file || file->text().empty()) {
     types_.emplace_back();
-    type_of_.resize(population_.at(id_name).size());
+    type_of_.resize(population_.at(id_name).numbers().size());
     return;
   }
   type_of_ = population_.at(id_name).ids();
@@ -87,17 +93,18 @@ Attributes::Column::Stored Attributes::stored(const Group& group, const std::str
   if (!dataset) return {};
   if (dataset->size() < group.rows_used)
     dataset->fail(fmt::format("has {} values for {} rows", dataset->size(), group.rows_used));
-  if (dataset->has_text()) return {.texts = dataset->texts()};
-  Column::Stored values{dataset->numbers()};
+  if (dataset->has_text()) return {.texts = dataset->texts(group.rows_used)};
+  Column::Stored values{dataset->numbers(group.rows_used)};
   if (const auto library = group.object.find("@library/" + name)) {
-    values.texts = library->texts();
-    if (std::ranges::max(dataset->ids()) >= values.texts.size())
-      dataset->fail("has a number that its @library lacks");
+    const std::size_t last = std::ranges::max(dataset->ids(group.rows_used));
+    values.texts = library->texts(last + 1);
+    if (last >= values.texts.size()) dataset->fail("has a number that its @library lacks");
   }
   return values;
 }
 
 Attributes::Column Attributes::column(const std::string& name) const {
+  asked_for_.insert(name);
   Column column;
   column.rows_ = this;
   for (const Group& group : groups_) column.by_group_.push_back(stored(group, name));
@@ -120,7 +127,7 @@ std::map<std::string, Attributes::Column> Attributes::parameters(
     if (file == nullptr || !folder)
       population_.fail(fmt::format("has the {} {}, which no folder among the circuit's components holds", key,
                                    type[key].shown()));
-    for (const Setting& parameter : Setting::read(folder->path() / *file).items()) {
+    for (const Setting& parameter : folder->read_named(*file).items()) {
       names.insert(parameter.key());
       type[prefix + parameter.key()] = parameter.value();
     }
@@ -134,12 +141,30 @@ std::map<std::string, Attributes::Column> Attributes::parameters(
   return columns;
 }
 
-std::vector<std::string> population_names(const Hdf5Object& root, const Setting& files) {
-  const std::optional<Setting> chosen = files.find("populations");
-  if (!chosen) return root.names();
-  std::vector<std::string> names;
-  for (const Setting& each : chosen->items()) names.push_back(chosen->is_object() ? each.key() : each.text());
+std::set<std::string> Attributes::unused() const {
+  std::set<std::string> names;
+  const auto add = [&](const std::string& name) {
+    if (!asked_for_.contains(name)) names.insert(in_quotes(name));
+  };
+  for (const Record& type : types_) {
+    for (const auto& [name, value] : type) {
+      if (value.given()) add(name);
+    }
+  }
+  for (const Group& group : groups_) std::ranges::for_each(group.object.names(), add);
   return names;
+}
+
+std::optional<Setting> own_setting(const Setting& files, const std::string& population,
+                                   const std::string& key) {
+  const std::optional<Setting> populations = files.find("populations");
+  return populations && populations->is_object() ? populations->find(population, key) : std::nullopt;
+}
+
+std::optional<Setting> models_folder(const Config& config, const Setting& files,
+                                     const std::string& population, const std::string& key) {
+  const std::optional<Setting> own = own_setting(files, population, key);
+  return own ? own : config.find("components", key);
 }
 
 }  // namespace myelin::sonata

@@ -14,6 +14,8 @@ class Attributes {
   class Column {
    public:
     Value operator[](std::size_t row) const;
+    // Whether the value is the row's own, and not its type's.
+    bool is_own(std::size_t row) const;
 
    private:
     friend class Attributes;
@@ -37,6 +39,8 @@ class Attributes {
   // The `dynamics_params`, by name. Reads the JSON files of the types of the `wanted` rows from `folder`.
   std::map<std::string, Column> parameters(const std::optional<Setting>& folder,
                                            const std::function<bool(std::size_t)>& wanted);
+  // The names of the attributes that nothing has asked for, in quotes.
+  std::set<std::string> unused() const;
 
  private:
   struct Group {
@@ -50,13 +54,18 @@ class Attributes {
   Hdf5Object population_;
   std::vector<Record> types_;
   std::vector<Group> groups_;
+  mutable std::set<std::string> asked_for_;
   // By row. The first two are places in the lists above.
   std::vector<std::uint32_t> type_of_;
   std::vector<std::uint32_t> group_of_;
   std::vector<std::uint32_t> index_in_group_;
 };
 
-// The names of the populations in `root` that the circuit's entry uses.
-std::vector<std::string> population_names(const Hdf5Object& root, const Setting& files);
+// What the circuit's entry `files` says under that key for one of its populations alone.
+std::optional<Setting> own_setting(const Setting& files, const std::string& population,
+                                   const std::string& key);
+// The population's own folder of that key, or else that among the circuit's components.
+std::optional<Setting> models_folder(const Config& config, const Setting& files,
+                                     const std::string& population, const std::string& key);
 
 }  // namespace myelin::sonata

@@ -32,6 +32,17 @@ bool is_static(const Value& model_template) {
                                                              "static_synapse_hpc", "pynn:StaticSynapse"});
 }
 
+// An HDF5 file may have it as text.
+bool is_true(const Value& flag) {
+  const std::string* text = std::get_if<std::string>(&flag);
+  return (text != nullptr ? Value::from_text(*text) : flag).number_or(0) != 0;
+}
+
+// That is how a column of numbers leaves an edge out.
+bool is_nan(const Value& value) {
+  return std::holds_alternative<double>(value) && std::isnan(value.number_or(0));
+}
+
 // Turns the edges of one population into synapses.
 class EdgeReader {
  public:
@@ -41,7 +52,7 @@ class EdgeReader {
         edges_(population, "edge", files),
         sources_(places_of_ends(population, edges_, "source_node_id", network)),
         targets_(places_of_ends(population, edges_, "target_node_id", network)),
-        parameters_(edges_.parameters(config.circuit.find("components", "synaptic_models_dir"),
+        parameters_(edges_.parameters(models_folder(config, files, population.name(), "synaptic_models_dir"),
                                       [&](std::size_t row) { return is_static(templates_[row]); })) {}
 
   void read() {
@@ -53,12 +64,21 @@ class EdgeReader {
     }
     network_.changes.add(name_ + ": a delay is rounded to the nearest step", rounded_);
     network_.changes.add(name_ + ": the weight_function wmax is taken to change nothing", with_function_);
+    for (const auto& [parameter, count] : disputed_) {
+      network_.changes.add(
+          fmt::format(
+              "{}: the {} is that of the type's JSON file, as in NEST, while BMTK takes that of its row",
+              name_, parameter),
+          count);
+    }
+    network_.changes.add_unused(name_, edges_.unused());
   }
 
  private:
   // This and add() say what the model cannot express, if anything.
   std::string unknown_model(std::size_t row) const {
     if (const Value model = templates_[row]; !is_static(model)) return "the model_template " + model.shown();
+    if (is_true(junctions_[row])) return "a gap junction";
     // Any other is Python code beside the network.
     if (const Value function = functions_[row]; function.given() && !function.is_among({"wmax"}))
       return "the weight_function " + function.shown();
@@ -69,9 +89,15 @@ class EdgeReader {
     return {};
   }
 
-  Value parameter_or(const std::string& name, const Attributes::Column& attribute, std::size_t row) const {
+  // What an edge has of its own comes before what its type has.
+  Value parameter_or(const std::string& name, const Attributes::Column& attribute, std::size_t row) {
     const auto column = parameters_.find(name);
-    return column != parameters_.end() && column->second[row].given() ? column->second[row] : attribute[row];
+    if (column == parameters_.end() || !column->second[row].given()) return attribute[row];
+    if (column->second.is_own(row) || is_nan(attribute[row])) return column->second[row];
+    if (attribute.is_own(row)) return attribute[row];
+    if (name != "receptor_type" && attribute[row].given() && attribute[row] != column->second[row])
+      ++disputed_[name];
+    return column->second[row];
   }
 
   std::string add(std::size_t row) {
@@ -104,6 +130,7 @@ class EdgeReader {
   std::vector<Place> sources_;
   std::vector<Place> targets_;
   Attributes::Column templates_ = edges_.column("model_template");
+  Attributes::Column junctions_ = edges_.column("is_gap_junction");
   Attributes::Column functions_ = edges_.column("weight_function");
   Attributes::Column receptors_ = edges_.column("receptor_type");
   Attributes::Column weights_ = edges_.column("syn_weight");
@@ -112,6 +139,7 @@ class EdgeReader {
   std::map<std::string, Attributes::Column> parameters_;
   std::size_t rounded_ = 0;
   std::size_t with_function_ = 0;
+  std::map<std::string, std::size_t> disputed_;  // by parameter: edges whose type has two values for it
 };
 
 // Between modules a delay is at least a tick.
@@ -131,10 +159,16 @@ void read_edges(const Config& config, Network& network) {
   std::vector<std::pair<Setting, Hdf5Object>> populations;
   std::set<std::pair<std::filesystem::path, std::string>> seen;
   std::size_t count = 0;
-  for (const Setting& files : config.circuit.at("networks").enabled("edges")) {
+  if (!config.networks().enabled("gap_juncs").empty()) network.refusals.add("the gap junctions of gap_juncs");
+  for (const Setting& files : config.networks().enabled("edges")) {
     const std::filesystem::path file = files.at("edges_file").path();
     const Hdf5Object root = Hdf5Object::open(file).at("edges");
-    for (const std::string& name : population_names(root, files)) {
+    for (const std::string& name : population_names(root, files, network.changes)) {
+      if (const auto kind = own_setting(files, name, "type"); kind && kind->text() != "chemical") {
+        network.refusals.add(
+            fmt::format("edges {}: the population's type {}", in_quotes(name), kind->value().shown()));
+        continue;
+      }
       const Hdf5Object& population = populations.emplace_back(files, root.at(name)).second;
       if (!seen.emplace(canonical(file), name).second) population.fail("is listed twice in the circuit");
       count += population.at("edge_type_id").size();

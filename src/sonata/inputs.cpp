@@ -23,6 +23,10 @@ class InputReader {
       return refuse(fmt::format("the input_type {} with the module {}", type.shown(), module.shown()));
     set_ = select_nodes(input_.at("node_set"), config_, network_);
     if (!spikes) return read_clamps();
+    const std::optional<Setting> parrots = input_.find("use_parrot_neurons");
+    relayed_ = parrots && parrots->value().number_or(0) != 0;
+    if (relayed_)
+      network_.changes.add(about("its nodes fire a step later, in the place of use_parrot_neurons"));
     const std::filesystem::path file = input_.at("input_file").path();
     module.is_among({"csv"}) ? read_text_spikes(file) : read_hdf5_spikes(Hdf5Object::open(file).at("spikes"));
     network_.changes.add(about("a spike of a node outside its node_set is left out"), outside_);
@@ -81,7 +85,7 @@ class InputReader {
     if (cells.model != &virtual_model()) return refuse("a spike of a node that is not virtual");
     if (!kInputTime.hold(ms)) return refuse("a spike whose time is negative, or no number in range");
     // A spike counts as fired at the end of its step, so a time between two goes to the later, as in NEST.
-    cells.spikes.emplace_back(place.neuron, steps_covering(snapped(ms), network_.steps) - 1);
+    cells.spikes.emplace_back(place.neuron, steps_covering(snapped(ms), network_.steps) - (relayed_ ? 0 : 1));
   }
 
   void read_clamps() {
@@ -91,13 +95,28 @@ class InputReader {
     const std::vector<Setting> durations = input_.at("duration").items();
     if (delays.size() != amplitudes.size() || durations.size() != amplitudes.size())
       input_.fail("must have one delay and one duration for each amp");
-    const std::vector<Place> places = chosen_places();
+    std::multimap<Step, std::pair<Step, double>> pulses;  // the end and the amplitude, by the start
     for (std::size_t pulse = 0; pulse < amplitudes.size(); ++pulse) {
       const double delay = delays[pulse].number();
       const double duration = durations[pulse].number();
       if (!kInputTime.hold(delay) || !kInputTime.hold(duration))
         return refuse("a delay or duration that is negative, or out of range");
-      add_clamp(places, amplitudes[pulse].number(), nearest_step(delay), nearest_step(delay + duration));
+      pulses.emplace(nearest_step(delay),
+                     std::pair(nearest_step(delay + duration), amplitudes[pulse].number()));
+    }
+    const std::vector<Place> places = chosen_places();
+    for (auto pulse = pulses.begin(); pulse != pulses.end();) {
+      const Step start = pulse->first;
+      auto [stop, amplitude] = pulse->second;
+      ++pulse;
+      // BMTK makes one current of them, which has one amplitude at a time.
+      if (pulse != pulses.end() && pulse->first < stop) {
+        stop = pulse->first;
+        network_.changes.add(about("a pulse ends where the next begins, as in BMTK"));
+      }
+      if (start <= 1)
+        network_.changes.add(about("a pulse whose delay is at most a step acts, while BMTK skips it"));
+      add_clamp(places, amplitude, start, stop);
     }
   }
 
@@ -136,6 +155,7 @@ class InputReader {
   Network& network_;
   NodeSet set_;
   std::size_t outside_ = 0;
+  bool relayed_ = false;
 };
 
 // A source fires at most once in a step, and not before the first has ended.
@@ -158,7 +178,9 @@ void spread_spikes(Cells& cells, Findings& changes) {
 }  // namespace
 
 void read_inputs(const Config& config, Network& network) {
-  for (const Setting& input : config.simulation.enabled("inputs")) InputReader(config, input, network).read();
+  for (const Setting& input : config.enabled("inputs")) InputReader(config, input, network).read();
+  if (!network.clamps.empty())
+    network.changes.add("currents flow at their stated times, a step before they do in BMTK");
   for (Cells& cells : network.cells) {
     if (cells.model != &virtual_model()) continue;
     if (cells.spikes.empty())

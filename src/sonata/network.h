@@ -1,6 +1,8 @@
 // A SONATA network on its way to a model.
 #pragma once
 
+#include <fmt/ranges.h>
+
 #include <deque>
 
 #include "model/steps.h"
@@ -15,18 +17,23 @@ class Findings {
   void add(const std::string& sentence, std::size_t count = 1) {
     if (count > 0 && (counts_.size() < kMost || counts_.contains(sentence))) counts_[sentence] += count;
   }
+  void add_unused(const std::string& subject, const std::set<std::string>& names) {
+    if (!names.empty()) unused_.push_back(fmt::format("{}: not used: {}", subject, fmt::join(names, ", ")));
+  }
   std::vector<std::string> lines() const {
     std::vector<std::string> lines;
     lines.reserve(counts_.size() + 1);
     for (const auto& [sentence, count] : counts_)
       lines.push_back(count == 1 ? sentence : fmt::format("{} ({} times)", sentence, count));
     if (counts_.size() == kMost) lines.emplace_back("and perhaps more");
+    lines.insert(lines.end(), unused_.begin(), unused_.end());
     return lines;
   }
 
  private:
   static constexpr std::size_t kMost = 100;
   std::map<std::string, std::size_t> counts_;
+  std::vector<std::string> unused_;  // most populations have labels, which must not crowd the rest out
 };
 
 // The nodes of one SONATA population that have one cell model, which become one population of the model.
@@ -80,6 +87,9 @@ struct Network {
   Findings refusals;  // what the model cannot express
   Findings changes;   // where it is not quite the network
 };
+
+// The names of the populations in `root` that the circuit's entry uses. The others go to `changes`.
+std::vector<std::string> population_names(const Hdf5Object& root, const Setting& files, Findings& changes);
 
 // Each adds its part, in this order. They throw InputError for files that are no sound SONATA.
 void read_nodes(const Config& config, Network& network);

@@ -30,8 +30,8 @@ void list_rows(const Hdf5Object& population, Nodes& nodes) {
   if (repeat != nodes.rows.end()) population.fail(fmt::format("has the node_id {} twice", repeat->first));
 }
 
-// Adds cells for each model that the nodes have.
-void place_nodes(const std::string& name, Nodes& nodes, Network& network) {
+// Adds cells for each model that the nodes have. `kind` is the type that the circuit gives their population.
+void place_nodes(const std::string& name, const Value& kind, Nodes& nodes, Network& network) {
   const Attributes::Column types = nodes.attributes.column("model_type");
   const Attributes::Column templates = nodes.attributes.column("model_template");
   const Attributes::Column processing = nodes.attributes.column("model_processing");
@@ -40,9 +40,11 @@ void place_nodes(const std::string& name, Nodes& nodes, Network& network) {
     return nullptr;
   };
   const auto model_of = [&](std::size_t row) -> const CellModel* {
-    const Value type = types[row];
+    const Value type = types[row].given() ? types[row] : kind;
     if (type.is_among({"virtual"})) return &virtual_model();
     if (type.given() && !type.is_among({"point_neuron", "point_process"})) return refuse("model_type", type);
+    if (kind.given() && !kind.is_among({"point_neuron", "point_process"}))
+      return refuse("population's type", kind);
     if (processing[row].given()) return refuse("model_processing", processing[row]);
     const CellModel* model = find_cell_model(templates[row]);
     return model != nullptr ? model : refuse("model_template", templates[row]);
@@ -62,9 +64,9 @@ void place_nodes(const std::string& name, Nodes& nodes, Network& network) {
   }
   const std::span added = std::span(network.cells).subspan(first);
   for (Cells& cells : added) {
-    const std::string kind = cells.model->name.substr(cells.model->name.find(':') + 1);
+    const std::string model = cells.model->name.substr(cells.model->name.find(':') + 1);
     cells.name =
-        free_name(added.size() == 1 ? name : fmt::format("{}_{}", name, kind), network.cells, &Cells::name);
+        free_name(added.size() == 1 ? name : fmt::format("{}_{}", name, model), network.cells, &Cells::name);
   }
 }
 
@@ -102,6 +104,15 @@ void convert_parameters(Cells& cells, const std::vector<std::uint32_t>& rows, co
                               in_quotes(cells.name), in_quotes(conversion.theirs)),
                   std::ranges::count_if(rows, [&](std::uint32_t row) { return plain[row].given(); }));
     }
+    if (is_potential && !takes_attributes) {
+      const auto is_moved = [&](std::uint32_t row) {
+        return (column == given.end() || !column->second[row].given()) &&
+               v_init(row, conversion.standard) != conversion.standard;
+      };
+      changes.add(
+          fmt::format("nodes {}: a cell starts at its v_init, which BMTK ignores", in_quotes(cells.name)),
+          std::ranges::count_if(rows, is_moved));
+    }
     for (const std::uint32_t row : rows) {
       double standard = is_potential ? v_init(row, conversion.standard) : conversion.standard;
       if (takes_attributes) standard = plain[row].number_or(standard);
@@ -124,15 +135,16 @@ void read_population(const Config& config, const Setting& files, const Hdf5Objec
   if (!is_new) population.fail("has the name of another population");
   Nodes& nodes = entry->second;
   list_rows(population, nodes);
-  place_nodes(name, nodes, network);
+  const std::optional<Setting> kind = own_setting(files, name, "type");
+  place_nodes(name, kind ? kind->value() : Value(), nodes, network);
 
   const auto is_simulated = [&](std::size_t row) {
     const std::uint32_t cells = nodes.places[row].cells;
     return cells != Place::kRefused && network.cells[cells].model != &virtual_model();
   };
-  const Columns given =
-      nodes.attributes.parameters(config.circuit.find("components", "point_neuron_models_dir"), is_simulated);
-  const std::optional<Setting> condition = config.simulation.find("conditions", "v_init");
+  const Columns given = nodes.attributes.parameters(
+      models_folder(config, files, name, "point_neuron_models_dir"), is_simulated);
+  const std::optional<Setting> condition = config.find("conditions", "v_init");
   const Value common = condition ? condition->number() : Value();
   const Attributes::Column own = nodes.attributes.column("v_init");
   const auto v_init = [&](std::size_t row, double standard) {
@@ -156,11 +168,24 @@ std::optional<std::uint32_t> Nodes::row_of(double id) const {
   return found != rows.end() && found->first == id ? std::optional(found->second) : std::nullopt;
 }
 
+std::vector<std::string> population_names(const Hdf5Object& root, const Setting& files, Findings& changes) {
+  const std::optional<Setting> chosen = files.find("populations");
+  if (!chosen) return root.names();
+  std::vector<std::string> names;
+  for (const Setting& each : chosen->items()) names.push_back(chosen->is_object() ? each.key() : each.text());
+  for (const std::string& name : root.names()) {
+    if (std::ranges::count(names, name) == 0)
+      changes.add(
+          fmt::format("{} {}: an entry for their file does not list them", root.name(), in_quotes(name)));
+  }
+  return names;
+}
+
 void read_nodes(const Config& config, Network& network) {
-  const Setting networks = config.circuit.at("networks");
+  const Setting networks = config.networks();
   for (const Setting& files : networks.enabled("nodes")) {
     const Hdf5Object root = Hdf5Object::open(files.at("nodes_file").path()).at("nodes");
-    for (const std::string& name : population_names(root, files))
+    for (const std::string& name : population_names(root, files, network.changes))
       read_population(config, files, root.at(name), network);
   }
   if (network.nodes.empty()) networks.fail("has no nodes");

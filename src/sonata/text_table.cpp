@@ -7,11 +7,15 @@
 #include <fstream>
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "base/errors.h"
+#include "base/printable.h"
 
 namespace myelin::sonata {
 namespace {
+
+constexpr std::size_t kLongestLine = 1 << 20;
 
 // None if a quotation mark is misplaced.
 std::optional<std::vector<std::string>> fields_of(std::string_view line) {
@@ -36,6 +40,25 @@ bool has_stray_capitals(const std::string& name) {
       kOptional, [&](const char* known) { return name != known && strcasecmp(name.c_str(), known) == 0; });
 }
 
+// pandas saves its index in the first columns, and gives those no names.
+std::size_t index_columns(const std::vector<std::string>& header) {
+  const auto first_name = std::ranges::find_if_not(header, &std::string::empty);
+  return std::count(first_name, header.end(), "") == 0 ? first_name - header.begin() : 0;
+}
+
+// pandas gives every row its index. Without that, the header merely begins with spaces.
+bool all_rows_have_index(const std::filesystem::path& file, std::size_t columns) {
+  std::ifstream in(file);
+  bool past_header = false;
+  for (std::string buffer(kLongestLine, '\0'); in.getline(buffer.data(), kLongestLine);) {
+    const auto fields = fields_of(std::string_view(buffer).substr(0, buffer.find('\0')));
+    if (!fields || std::ranges::all_of(*fields, &std::string::empty)) continue;
+    if (std::exchange(past_header, true) && (fields->size() != columns || fields->front().empty()))
+      return false;
+  }
+  return true;
+}
+
 Record record_of(const std::vector<std::string>& names, const std::vector<std::string>& fields) {
   Record record;
   for (std::size_t column = 0; const std::string_view text : fields) {
@@ -52,17 +75,25 @@ void read_records(const std::filesystem::path& file, const std::vector<std::stri
                   const std::function<void(Record)>& take) {
   std::size_t number = 0;
   const auto refusal = [&](std::string_view cause) {
-    return InputError(fmt::format("{}:{}: {}", file.string(), number, cause));
+    return InputError(fmt::format("{}:{}: {}", printable(file.string()), number, cause));
   };
   std::ifstream in(file);
   std::vector<std::string> names;
-  for (std::string line; std::getline(in, line);) {
-    if (++number == 1 && line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);
+  std::size_t unnamed = 0;
+  for (std::string buffer(kLongestLine, '\0'); in.getline(buffer.data(), kLongestLine);) {
+    std::string_view line(buffer.data(), in.gcount() - (in.eof() ? 0 : 1));
+    if (++number == 1 && line.starts_with("\xEF\xBB\xBF")) line.remove_prefix(3);
     if (line.find('\0') != std::string::npos) throw refusal(kNotUtf8);
     if (line.find_first_not_of('\r', line.find('\r')) != std::string::npos)
       throw refusal("its lines end in a carriage return alone: save it with line feeds");
     auto fields = fields_of(line);
     if (!fields) throw refusal("a quotation mark is misplaced or never closed");
+    if (names.empty()) {
+      unnamed = index_columns(*fields);
+      if (unnamed > 0 && !all_rows_have_index(file, fields->size())) unnamed = 0;
+    } else if (fields->size() == unnamed + names.size() && !fields->front().empty()) {
+      fields->erase(fields->begin(), fields->begin() + static_cast<std::ptrdiff_t>(unnamed));
+    }
     // Two spaces stand around an empty field only if the row then has as many as the header.
     if (fields->size() != names.size()) std::erase(*fields, "");
     if (fields->empty()) continue;
@@ -87,6 +118,8 @@ void read_records(const std::filesystem::path& file, const std::vector<std::stri
     }
     take(std::move(record));
   }
+  ++number;
+  if (in.gcount() == kLongestLine - 1) throw refusal(past_limit(kLongestLine, "bytes in a line"));
   if (!in.eof())
     throw InputError(
         fmt::format("{}: cannot be read: {}", file.string(), std::generic_category().message(errno)));

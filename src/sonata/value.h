@@ -18,6 +18,8 @@ struct Value : std::variant<std::monostate, double, std::string> {
 
   // As a CSV file means it.
   static Value from_text(std::string_view text) {
+    if (text == "True" || text == "TRUE" || text == "true") return 1.0;
+    if (text == "False" || text == "FALSE" || text == "false") return 0.0;
     const std::optional<double> number = parse_number<double>(text);
     return number && std::isfinite(*number) ? Value(*number) : Value(std::string(text));
   }

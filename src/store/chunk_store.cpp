@@ -169,12 +169,10 @@ void ChunkStore::receive(NodeId from, msg::Items& items) {
   step_ = Step::kAsk;
 }
 
-// A reserve outlives both holders with their state, but without their record.
+// A command that watches the run can recompute a module's ticks.
 bool ChunkStore::awaits_recomputing() {
-  constexpr Nanos kTimeForACommandToTell = 5 * kSecond;
   lost_since_ = std::min(lost_since_, context_.now);
-  return stream_ != kLogStream && context_.run->options.reserves &&
-         context_.now - kTimeForACommandToTell < std::max(lost_since_, context_.restoring_at);
+  return stream_ != kLogStream && awaits_restoring(lost_since_, context_.restoring_at, context_.now);
 }
 
 std::string ChunkStore::name_chunk() const {

@@ -9,6 +9,8 @@ namespace myelin::layout {
 
 // Names the run that the node takes part in.
 inline constexpr const char* kCurrent = "current";
+// Has a line from the end of the node's drain until that is undone.
+inline constexpr const char* kDrained = "drained";
 // Has an empty file for each run that was deleted.
 inline constexpr const char* kDeleted = "deleted";
 inline constexpr const char* kKeptPrefix = "kept-";  // see kept_tails.h, also for the next two

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "store/module_files.h"
+#include "store/patience.h"
 
 namespace myelin {
 namespace {
@@ -61,6 +62,7 @@ void ListStore::go_to(std::uint32_t piece) {
 
 void ListStore::hear(const FileFetcher::Attempt& attempt) {
   if (attempt.found) {
+    lost_since_ = kNever;
     go_to(next_ + 1);
     intact_ = std::max(intact_, next_);
     return;
@@ -69,6 +71,8 @@ void ListStore::hear(const FileFetcher::Attempt& attempt) {
   // Before anything is saved, the command may still be handing the lists out.
   if (attempt.asked_all && std::exchange(had_state_, has_state_) && has_state_ && attempt.all_lack_it &&
       context_.running() && context_.progress.saved > context_.run->options.first_tick) {
+    lost_since_ = std::min(lost_since_, context_.now);
+    if (awaits_restoring(lost_since_, context_.restoring_at, context_.now)) return;
     context_.fail(fmt::format(
         "no node has a good copy of the synapse lists of module {}; `myelin resume` restores them",
         context_.run->model.part_name(module_)));

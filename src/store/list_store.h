@@ -40,6 +40,7 @@ class ListStore {
   const std::uint32_t pieces_;
   std::uint32_t intact_ = 0;  // the pieces before this are on disk
   std::uint32_t next_ = 0;
+  Nanos lost_since_ = kNever;
   bool has_state_ = true;
   bool had_state_ = true;               // after the last round of asking
   std::shared_ptr<SynapseLists> read_;  // the pieces before next_, if they are wanted

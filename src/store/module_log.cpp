@@ -62,13 +62,17 @@ std::vector<BlockPtr> ModuleLog::salvaged_blocks(ModuleId module, Tick from,
   return trusted_blocks(salvage->second, from, vouched.tick, {&vouched, 1});
 }
 
+// Without a leader, the saved mark and the placement may be those of the node's own log, however old.
+bool ModuleLog::knows_what_is_saved() const { return context_.led() && context_.progress.clock != 0; }
+
 bool ModuleLog::is_level(const Tail& tail) const {
   const Tick saved = context_.progress.saved;
   return tail.reach() >= saved && tail.base() <= latest_base(context_.run->options.first_tick, saved);
 }
 
 bool ModuleLog::is_level() const {
-  return std::ranges::all_of(logged_, [&](const auto& entry) { return is_level(entry.second.tail); });
+  return knows_what_is_saved() &&
+         std::ranges::all_of(logged_, [&](const auto& entry) { return is_level(entry.second.tail); });
 }
 
 void ModuleLog::try_unread() {
@@ -91,7 +95,7 @@ void ModuleLog::try_unread() {
 }
 
 void ModuleLog::release_salvage() {
-  if (context_.progress.clock == 0) return;  // the node has yet to hear what is saved
+  if (!knows_what_is_saved()) return;
   const auto superfluous = [&](const auto& salvage) {
     const auto logged = logged_.find(salvage.first);
     if (logged == logged_.end()) return context_.placement.find(salvage.first, context_.self) == nullptr;
@@ -185,7 +189,7 @@ void ModuleLog::poll() {
   waiting_since_ = std::min(waiting_since_, context_.now);
   const RunOptions& options = context_.run->options;
   const auto has_step = [&](const auto& entry) {
-    return entry.second.tail.reach() >= context_.progress.stepped();
+    return entry.second.tail.reach() >= context_.progress.savable();
   };
   const bool all = options.lockstep ? std::ranges::all_of(logged_, has_step)
                                     : behind == std::ssize(logged_) && options.paced;
@@ -302,7 +306,7 @@ void ModuleLog::write() {
 
 void ModuleLog::repair() {
   rewrite();
-  if (context_.progress.clock == 0 || !is_level()) return;
+  if (!is_level()) return;
   unread_.clear();
   readable_again_ = false;
   std::set<std::string> own;

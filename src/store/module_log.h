@@ -77,6 +77,7 @@ class ModuleLog {
 
   bool is_level(const Tail& tail) const;
   bool is_level() const;
+  bool knows_what_is_saved() const;
   void release_salvage();
   void release_spill_files();
   void try_unread();

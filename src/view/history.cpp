@@ -10,6 +10,16 @@ using Json = nlohmann::ordered_json;
 constexpr Tick kMostBins = 1024;
 constexpr std::size_t kMostEvents = 200;
 
+// Of the ticks that are counted together with that one.
+double mean_spikes(const entry::Save& save, Tick tick) {
+  if (save.spikes_by_block.empty())
+    return static_cast<double>(save.activity.spikes) / static_cast<double>(save.to - save.from);
+  const Tick block = round_down(tick, kBlockTicks);
+  const Tick ticks = std::min(block + kBlockTicks, save.to) - std::max(block, save.from);
+  return static_cast<double>(save.spikes_by_block.at(tick / kBlockTicks - save.from / kBlockTicks)) /
+         static_cast<double>(ticks);
+}
+
 }  // namespace
 
 History::History(const Setup& setup, std::int64_t first_entry)
@@ -40,7 +50,7 @@ void History::add_save(const entry::Save& save) {
   for (Tick offset = 0; offset < ticks; ++offset) {
     Bin& bin = bin_of(save.from + offset);
     ++bin.ticks;
-    bin.spikes += static_cast<double>(save.activity.spikes) / static_cast<double>(ticks);
+    bin.spikes += mean_spikes(save, save.from + offset);
     if (offset < std::ssize(save.lateness_us)) {
       bin.lateness_us = std::max(bin.lateness_us, save.lateness_us[offset]);
     }

@@ -74,7 +74,8 @@ std::string metrics_text(const Watcher::Snapshot& snapshot, std::uint64_t bytes_
   for (const char* phase : {"preparing", "running", "finished", "failed", "halted", "unknown"}) {
     metrics.add_labelled("phase", phase, (fresh ? snapshot.status["phase"] : Json("unknown")) == phase);
   }
-  if (fresh && snapshot.progress) add_progress(metrics, *snapshot.progress, snapshot.inputs, snapshot.status);
+  if (fresh && snapshot.progress && !snapshot.status["tick"].is_null())
+    add_progress(metrics, *snapshot.progress, snapshot.inputs, snapshot.status);
   if (fresh) add_nodes(metrics, snapshot.status["nodes"]);
   metrics.add("view_read_bytes_total", "Bytes of the spike record that this view has read.", bytes_read);
   return metrics.text();

@@ -2,9 +2,11 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <openssl/crypto.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstring>
 
 #include "base/errors.h"
@@ -71,9 +73,18 @@ HttpResponse page_file(const std::string& path) {
   return reply(std::string(file->second), "text/" + (extension == "js" ? "javascript" : extension));
 }
 
-HttpResponse route(Answers& answers, const std::string& host, const HttpRequest& request) {
-  if (!is_ours(request.host, host))
-    return refusal(403, "open this view by its address, or by the name given to --listen");
+std::string new_secret() {
+  std::array<std::uint8_t, 16> bytes{};
+  MYELIN_CHECK(getentropy(bytes.data(), bytes.size()) == 0);
+  return fmt::format("/{:02x}", fmt::join(bytes, ""));
+}
+
+// In a time that tells nothing of the secret.
+bool begins_with(const std::string& path, const std::string& secret) {
+  return path.size() > secret.size() && CRYPTO_memcmp(path.data(), secret.data(), secret.size()) == 0;
+}
+
+HttpResponse route(Answers& answers, const HttpRequest& request) {
   if (request.method != "GET" && request.method != "HEAD") return refusal(405, "the view can only be read");
   try {
     if (request.path == "/api/model") return json(answers.model());
@@ -89,11 +100,12 @@ HttpResponse route(Answers& answers, const std::string& host, const HttpRequest&
 
 }  // namespace
 
-ViewServer::ViewServer(Address address) : address_(std::move(address)) {
+ViewServer::ViewServer(Address address) : address_(std::move(address)), secret_(new_secret()) {
   try {
     address_.port = server_.emplace(address_).port();
   } catch (const std::runtime_error&) {
-    throw RunError("cannot listen at " + url() + ": it is in use, or not an address of this machine");
+    throw RunError("cannot listen at " + address_text(address_) +
+                   ": it is in use, or not an address of this machine");
   }
 }
 
@@ -103,7 +115,7 @@ ViewServer::~ViewServer() {
   serving_.wait();
 }
 
-std::string ViewServer::url() const { return fmt::format("http://{}/", address_text(address_)); }
+std::string ViewServer::url() const { return fmt::format("http://{}{}/", address_text(address_), secret_); }
 
 void ViewServer::serve(const RunFolder& folder) {
   std::promise<void> opening;
@@ -113,7 +125,16 @@ void ViewServer::serve(const RunFolder& folder) {
     setpriority(PRIO_PROCESS, gettid(), std::max(kNiceness, getpriority(PRIO_PROCESS, gettid())));
     Answers answers(folder);
     opening.set_value();
-    server_->serve([&](const HttpRequest& request) { return route(answers, address_.host, request); });
+    server_->serve([&](HttpRequest request) {
+      if (!is_ours(request.host, address_.host))
+        return refusal(403, "open this view by its address, or by the name given to --listen");
+      if (begins_with(request.path, secret_)) {
+        request.path.erase(0, secret_.size());
+      } else if (!has_open_metrics_ || request.path != "/metrics") {
+        return refusal(403, "open the whole address that the command printed");
+      }
+      return route(answers, request);
+    });
   });
   while (opened.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
     if (serving_.wait_for(std::chrono::milliseconds(2)) == std::future_status::ready) return serving_.get();

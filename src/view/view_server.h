@@ -1,4 +1,4 @@
-// Serves the view of a run over HTTP. It can only read.
+// Serves the view of a run over HTTP. It can only read, and only for those who know the secret in url().
 #pragma once
 
 #include <future>
@@ -10,7 +10,8 @@ namespace myelin {
 
 class ViewServer {
  public:
-  // Takes the address, and any free port for port 0. Throws RunError.
+  // Takes the address, and any free port for port 0. At any other port /metrics needs no secret, since a
+  // monitoring tool needs an address that stays. Throws RunError.
   explicit ViewServer(Address address);
   ~ViewServer();
 
@@ -20,6 +21,8 @@ class ViewServer {
 
  private:
   Address address_;
+  bool has_open_metrics_ = address_.port != 0;
+  std::string secret_;  // with which each path begins
   std::optional<HttpServer> server_;
   std::future<void> serving_;
 };

@@ -12,6 +12,7 @@
 #include "client/connection.h"
 #include "client/names.h"
 #include "client/spike_reader.h"
+#include "protocol/start_notice.h"
 
 namespace myelin {
 namespace {
@@ -27,6 +28,7 @@ class UnrulySensor {
     if (!run_.wait_until_running()) return;
     while (!run_.ended() || !unanswered_.empty()) {
       if (!run_.ended()) send_what_is_due();
+      print_those_timed();
       print_answers();
       std::this_thread::sleep_for(std::chrono::microseconds(900));
     }
@@ -42,6 +44,12 @@ class UnrulySensor {
     std::string_view kind;
     Tick tick = 0;
     std::vector<float> values;
+  };
+
+  struct Overdue {
+    std::int64_t number = 0;
+    std::uint64_t clock = 0;
+    std::chrono::steady_clock::time_point sent;
   };
 
   Tick below(Tick limit) { return std::uniform_int_distribution<Tick>(0, limit - 1)(random_); }
@@ -74,6 +82,12 @@ class UnrulySensor {
     if (mischief == 14) plan_.emplace(when, Planned{"bad", tick + kFarAhead, values});
   }
 
+  // By the clock of the plan, which a halt or a resume ends.
+  bool is_overdue(Tick tick) {
+    return run_.time_until(tick + spec_.deadline + kOverdue / 2).value_or(0) < 0 &&
+           run_.progress().clock == clock_;
+  }
+
   void send_what_is_due() {
     const std::uint64_t clock = run_.progress().clock;
     const Tick now = run_.tick();
@@ -82,7 +96,8 @@ class UnrulySensor {
       planned_ = now;
     }
     while (planned_ < now + kEarly) plan(planned_++);
-    while (!plan_.empty() && plan_.begin()->first <= now) {
+    // Starved, it may be in here until the next resume, and an ended run answers nothing.
+    while (!plan_.empty() && plan_.begin()->first <= now && !run_.ended()) {
       const Tick due = plan_.begin()->first;
       const Planned sample = std::move(plan_.extract(plan_.begin()).mapped());
       // Its own output can hold it up for seconds.
@@ -91,7 +106,24 @@ class UnrulySensor {
       fmt::print("sent,{},{},{},{},{}\n", ++sent_, clock, sample.kind, sample.tick,
                  fmt::join(sample.values, " "));
       std::fflush(stdout);  // so that a kill cannot hide a sample that went out
+      const bool was_overdue = sample.kind == "overdue" && is_overdue(sample.tick);
       unanswered_.emplace_back(sent_, run_.send_unchecked(spec_.name, sample.tick, sample.values));
+      if (was_overdue && is_overdue(sample.tick))
+        overdue_.push_back({sent_, clock, std::chrono::steady_clock::now()});
+    }
+  }
+
+  // A clock runs on in a connection that has not yet heard of the next one's start, and then judges nothing.
+  void print_those_timed() {
+    const Progress progress = run_.progress();
+    if (overdue_.empty() || overdue_.front().clock == progress.clock) return;
+    const auto now = std::chrono::steady_clock::now();
+    const std::optional<Nanos> until = run_.time_until(progress.hold - kOverdue / 2);
+    if (!until || run_.progress().clock != progress.clock) return;
+    const auto before_start = now + std::chrono::nanoseconds(*until - time_before_hold(run_.setup().options));
+    for (; !overdue_.empty() && overdue_.front().clock != progress.clock; overdue_.pop_front()) {
+      const Overdue& sample = overdue_.front();
+      if (sample.sent < before_start) fmt::print("timed,{},{},,\n", sample.number, sample.clock);
     }
   }
 
@@ -122,6 +154,7 @@ class UnrulySensor {
   std::uint64_t clock_ = 0;
   std::int64_t sent_ = 0;
   std::list<std::pair<std::int64_t, Receipt>> unanswered_;
+  std::list<Overdue> overdue_;
 };
 
 void print_actuator(Connection& run, const std::string& name, Tick from) {

@@ -1,5 +1,6 @@
 """Holds what sensors sent and were told against the input log."""
 
+from collections import Counter
 from dataclasses import dataclass
 
 # Half of each limit, since the member that refuses may know of fewer seals than the sender.
@@ -20,6 +21,7 @@ class Sample:
     outcome: str = "unanswered"
     reason: str = ""
     same_clock: bool = False  # no resume came between sending and the answer
+    timed: bool = False  # its clock was running from before it was sent until after, and no later one was
 
     @property
     def slot(self):
@@ -47,6 +49,9 @@ def read_samples(evidence):
                 by_number[number].sent_in, sent_in = sent_in, -1
                 continue
             sample = by_number[number]
+            if event == "timed":
+                sample.timed = True
+                continue
             sample.outcome, sample.reason, sample.same_clock = what, rest, clock == sample.clock
             if what in ("accepted", "late"):
                 sealed[sensor] = max(sealed.get(sensor, -1), sample.tick)
@@ -94,10 +99,13 @@ def check_samples_are_answered(evidence):
 
 
 def check_deadlines(evidence):
-    inputs, tried = evidence.inputs(), set()
-    for sample in read_samples(evidence):
+    inputs, tried, samples = evidence.inputs(), set(), read_samples(evidence)
+    attempts = Counter((sample.slot, sample.values) for sample in samples)
+    for sample in samples:
         attempt = sample.slot, sample.values
-        too_late = sample.tick <= sample.known_sealed or (sample.kind == "overdue" and sample.same_clock)
+        # Under a new clock, another attempt may be the one in the log.
+        is_judged = sample.same_clock or (sample.timed and attempts[attempt] == 1)
+        too_late = sample.tick <= sample.known_sealed or (sample.kind == "overdue" and is_judged)
         if too_late and attempt not in tried and inputs.get(sample.slot) == ("accepted", sample.values):
             yield f"{sample}, and the log accepts it though it came too late"
         tried.add(attempt)

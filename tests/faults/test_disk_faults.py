@@ -177,16 +177,21 @@ def crashed_local_run(launch):
     return rig, rig.myelin
 
 
-def test_a_chunk_that_is_damaged_in_every_copy_is_refused_by_its_ticks(launch, tmp_path):
+def test_a_chunk_that_is_damaged_in_every_copy_is_refused_by_its_ticks_and_recomputed(launch, tmp_path):
     _, myelin = crashed_local_run(launch)
+    saved = myelin.status("run")["saved_ticks"]
+    whole = myelin("digest", "run", "--to", saved).stdout
     later = myelin("digest", "run", "--from", CHUNK_TICKS, "--to", 2 * CHUNK_TICKS).stdout
     for path in files_in(tmp_path / "run", "nodes/*/*/record/0/*/00000000"):
         flip_a_bit(path)
-    for command in [("digest", "run"), ("export", "run", "spikes"), ("verify", "run"), ("resume", "run")]:
+    for command in [("digest", "run"), ("export", "run", "spikes"), ("verify", "run")]:
         result = myelin(*command, status=1)
         assert re.search("retina0.*ticks 0 to 4095|ticks 0 to 4095.*retina0", result.stdout + result.stderr)
         assert not re.search(r"^\d+,", result.stdout, re.MULTILINE)
     assert myelin("digest", "run", "--from", CHUNK_TICKS, "--to", 2 * CHUNK_TICKS).stdout == later
+    assert "recomputed module retina0" in myelin("resume", "run", "--ticks", saved + 2000).stderr
+    assert myelin("digest", "run", "--to", saved).stdout == whole
+    myelin("verify", "run", "--rebuild")
 
 
 def test_state_that_is_damaged_in_every_copy_is_recomputed(launch, tmp_path):

@@ -84,20 +84,22 @@ def test_everything_crashes_and_each_holder_has_other_pages_damaged(launch):
 
 def test_a_page_that_decays_under_a_running_node_is_fetched_again(launch):
     rig = start(launch, "cluster", 3, 2)
-    victim, twin = two_holders(rig)
 
     def mended_in_place():
-        """Pages are soon replaced by newer ones anyway, which would prove nothing."""
-        path = pages(rig, victim)[0]
+        """Gives the twin. Pages are soon replaced, or go with the module, which would prove nothing."""
+        victim, twin = two_holders(rig)
+        if not (held := pages(rig, victim)):
+            return False
+        path = held[0]
         try:
             good = path.read_bytes()
             flip_a_bit(path)
             rig.myelin("verify", "run", status=None)
-            return wait_until(lambda: path.read_bytes() == good, "the page is mended")
+            return wait_until(lambda: path.read_bytes() == good, "the page is mended") and [twin]
         except FileNotFoundError:
             return False
 
-    wait_until(mended_in_place, "a page is mended while it is needed")
+    [twin] = wait_until(mended_in_place, "a page is mended while it is needed")
     rig.until_verified()
     rig.cluster.kill(twin)
     finish_with_the_weights_of_the_replay(rig, without=[twin])

@@ -8,7 +8,7 @@ import pytest
 
 @pytest.fixture(autouse=True)
 def fresh_network():
-    sim.setup(threads=1)
+    sim.setup(timestep=1.0, threads=1)
     yield
     sim.end()
 
@@ -26,7 +26,7 @@ def voltage(population, segment=-1):
 
 
 def random_network(seed=1, **options):
-    sim.setup(threads=1, **options)
+    sim.setup(threads=1, **{"timestep": 1.0, **options})
     rng = sim.NumpyRNG(seed)
     noise = sim.Population(50, sim.SpikeSourcePoisson(rate=60), module="in")
     cells = sim.Population(40, sim.IF_curr_exp(), label="my cells!")

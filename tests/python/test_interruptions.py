@@ -100,7 +100,7 @@ def test_a_step_that_a_stop_cut_short_is_finished_by_the_same_call(machines, aga
         with pytest.raises(myelin.RunError, match="ended at tick 20"):
             stepping.result(60)
         with myelin.start_resume("run"):
-            assert run.tick() == other.tick() == 20
+            assert (run.tick(), other.tick()) == (60, 20)
             other.step(40, {"touch": [1]})
             if again:
                 values = run.step(60, {"light": frames}, elsewhere="touch")["muscle"]

@@ -201,7 +201,7 @@ def test_they_outlive_a_killed_node_a_checkpoint_and_a_resume(cli):
         assert [each.result(60) for each in receipts] == ["accepted"] * 2
         wait_until(lambda: run.saved() > 100, "some ticks are saved")
         assert run.silence("brain.noise", 0).result(60) == "late"
-        leader = next(node for node in run.status()["nodes"] if "input_leader" in node["roles"])
+        leader = cli.leader("run")
         os.kill(leader["pid"], signal.SIGKILL)
         second = run.tick() + 2000
         assert run.set("brain.noise[40:50]", second, rate=0).result(60) == "accepted"

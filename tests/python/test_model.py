@@ -1,5 +1,6 @@
 """Building, checking and running models."""
 
+import resource
 from pathlib import Path
 
 import myelin
@@ -122,3 +123,54 @@ def test_a_noise_current_gives_the_free_potential_its_known_spread():
         v = list(run.probes())[-1].values[0][-1]
     # Through 20 megaohms, and at the end of an interval.
     np.testing.assert_allclose([v.mean(), v.std()], [-60, 10 * np.sqrt(np.tanh(4 / 20 / 2))], atol=0.25)
+
+
+def test_a_save_that_fails_leaves_the_earlier_file():
+    earlier = loop_model().save("brain.toml").read_bytes()
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (len(earlier) // 2, limits[1]))
+    try:
+        with pytest.raises(OSError, match="too large"):
+            loop_model().save("brain.toml")
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert Path("brain.toml").read_bytes() == earlier
+    assert not list(Path().glob("*partial*"))
+
+
+@pytest.mark.parametrize("earlier", [None, b"# short", b"# long" * 1000], ids=["none", "short", "long"])
+def test_a_save_that_fails_puts_another_text_back(earlier):
+    file = Path("brain.toml")
+    if earlier:
+        file.write_bytes(earlier)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (50, limits[1]))
+    try:
+        with pytest.raises(OSError, match="too large"):
+            loop_model().save(file)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert (file.read_bytes() if file.exists() else None) == earlier
+
+
+def test_a_save_reaches_a_hard_link_and_leaves_nothing_of_a_longer_text():
+    Path("brain.toml").write_text("# long" * 1000)
+    Path("link.toml").hardlink_to("brain.toml")
+    loop_model().save("brain.toml")
+    assert Path("link.toml").read_text() == loop_model().save("other.toml").read_text()
+
+
+def test_a_save_keeps_a_link_and_the_mode_of_its_file():
+    Path("private.toml").touch(0o600)
+    Path("brain.toml").symlink_to("private.toml")
+    assert loop_model().save("brain.toml").is_symlink()
+    assert Path("private.toml").read_text() == loop_model().save("other.toml").read_text()
+    assert Path("private.toml").stat().st_mode & 0o777 == 0o600
+
+
+def test_arithmetic_on_delays_does_not_wrap_around():
+    model = myelin.Model()
+    cells = model.module("main").population("cells", 1, "IF_curr_exp")
+    model.project(cells, cells, myelin.listed([0], [0], 1, 20))
+    delay = model.synapses(0).delay
+    assert ((delay * 15).tolist(), (delay - 21).tolist()) == ([300], [-1])

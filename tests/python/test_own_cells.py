@@ -81,3 +81,17 @@ def test_the_manuals_example_can_be_checked_and_fires(tmp_path, cli):
     file.write_text(re.search(r"```toml\n(.*?)```", page, re.DOTALL)[1])
     cli("check", file, "--threads", 1)
     assert all(trains_in(myelin.run(file, tmp_path / "run", 300, threads=1))[100:])
+
+
+def test_set_takes_a_dictionary_and_still_its_own_arguments_by_keyword(tmp_path):
+    model = myelin.Model()
+    cell = model.cell("named", "shown = neurons*start", params={"neurons": 1, "start": 1})
+    cells = model.module("m", interventions={"deadline": 0, "delay": 0}).population("cells", 1, cell)
+    model.probe(cells, "shown")
+    with myelin.start(model, tmp_path / "run", 10, pace="lockstep", threads=1) as job, job.connect() as run:
+        run.set(cells, 1, {"neurons": 3})
+        run.set(group=cells, tick=2, start=2e-7)
+        run.step(10)
+        job.wait()
+        *_, last = run.probes(follow=False)
+    assert last.values[0][-1][0] == np.float32(6e-7)

@@ -31,7 +31,7 @@ def test_a_script_gives_what_it_gives_on_nest():
 
 
 def test_out_may_be_none(tmp_path):
-    sim.setup(out=None)
+    sim.setup(timestep=1.0, out=None)
     sim.Population(1, sim.IF_curr_exp())
     assert sim.run(5) == 5
     assert not list(tmp_path.iterdir())
@@ -147,7 +147,7 @@ def test_infinite_thresholds_and_durations():
 def test_what_predates_setup_is_taken_in_or_refused():
     old, current = cells_of(1), sim.DCSource(amplitude=0.5)
     current.inject_into(old)
-    sim.setup()
+    sim.setup(timestep=1.0)
     cells = cells_of(2)
     current.inject_into(cells[1:])
     assert [each["to"].partition("[")[2] for each in model_tables()["stimulus"]] == ["1:2]"]

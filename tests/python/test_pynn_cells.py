@@ -2,6 +2,7 @@
 
 import myelin.pynn as sim
 import nest
+import numpy as np
 import pytest
 from pynn_helpers import fresh_network, trains, voltage  # noqa: F401
 
@@ -96,3 +97,42 @@ def test_a_poisson_drive_reaches_its_receptor():
     cell.record("gsyn_inh")
     sim.run(100)
     assert signal(cell, "gsyn_inh")[200:].mean() == pytest.approx(0.1, rel=0.1)
+
+
+@pytest.mark.parametrize("step", [0.1, 0.25])
+@pytest.mark.parametrize(("reset", "sharpness"), [(-70.6, 2.0), (-47.2, 2.0), (-70.6, 0.0)])
+def test_adaptive_cell_does_not_drift_from_nests(step, reset, sharpness):
+    sim.setup(timestep=step, threads=1)
+    membrane = sim.AdExp(tau_refrac=0, i_offset=0.8, v_reset=reset, tau_w=40.0, delta_T=sharpness)
+    cell = sim.Population(1, sim.PointNeuron(membrane, AMPA=sim.ExpPSR()))
+    cell.record("spikes")
+    sim.run(1000)
+    nest.ResetKernel()
+    nest.resolution = step
+    params = {"I_e": 800.0, "V_reset": reset, "tau_w": 40.0, "Delta_T": sharpness, "V_peak": -40.0}
+    recorder = nest.Create("spike_recorder")
+    nest.Connect(nest.Create("aeif_cond_exp", params=params), recorder)
+    nest.Simulate(1000)
+    assert len(recorder.events["times"]) > 20
+    assert trains(cell)[0] == pytest.approx(list(recorder.events["times"]), abs=1.01 * step)
+
+
+@pytest.mark.parametrize("tau", [0.01, 0.04, 5.0])
+@pytest.mark.parametrize(
+    ("response", "built_in"), [(sim.ExpPSR, "iaf_cond_exp"), (sim.AlphaPSR, "iaf_cond_alpha")]
+)
+def test_a_receptor_of_any_speed_moves_v_as_in_nest(response, built_in, tau):
+    sim.setup(timestep=0.1, threads=1)
+    cell = sim.Population(1, sim.PointNeuron(sim.LIF(), AMPA=response(tau_syn=tau, e_syn=0.0)))
+    feed(cell, None, 0.03 / tau)
+    cell.record("v")
+    sim.run(40)
+    nest.ResetKernel()
+    params = {"C_m": 1000.0, "g_L": 50.0, "E_L": -65.0, "V_m": -65.0, "V_th": -50.0, "tau_syn_ex": tau}
+    other, meter = nest.Create(built_in, params=params), nest.Create("voltmeter", params={"interval": 0.1})
+    source = nest.Create("spike_generator", params={"spike_times": ARRIVALS})
+    nest.Connect(source, other, syn_spec={"weight": 30 / tau})
+    nest.Connect(meter, other)
+    nest.Simulate(41)
+    assert np.ptp(voltage(cell)) > 2
+    np.testing.assert_allclose(voltage(cell)[1:, 0], meter.events["V_m"], atol=0.01)

@@ -35,7 +35,7 @@ from pynn_helpers import (
     ],
 )
 def test_a_connector_is_native_only_if_it_means_the_same_and_get_tells_what_runs(cli, connector, rule):
-    sim.setup(out="runs", threads=1)
+    sim.setup(timestep=1.0, out="runs", threads=1)
     cells = sim.Population(12, sim.IF_cond_exp())[2:]
     weight = sim.RandomDistribution("lognormal", (-3, 0.5))
     synapse = sim.StaticSynapse(weight=weight, delay=sim.RandomDistribution("uniform_int", (2, 5)))

@@ -38,7 +38,7 @@ def currents(cells, segment=-1):
 
 def control_loop(each_turn=lambda turn, cells: None, **options):
     """Steers by the spikes that it counts, so one wrong spike changes all that follows."""
-    sim.setup(threads=1, **options)
+    sim.setup(timestep=1.0, threads=1, **options)
     eye = sim.Population(50, sim.SpikeSourcePoisson(rate=0), module="eye")
     cells = sim.Population(40, sim.IF_curr_exp(), module="motor")
     sim.Projection(eye, cells, sim.FixedProbabilityConnector(0.3), sim.StaticSynapse(weight=0.3, delay=2))
@@ -93,7 +93,7 @@ def test_recording_more_in_a_loop_changes_nothing():
 
 
 def test_parameters_and_variables_change_in_the_next_tick_of_the_same_run():
-    sim.setup(out="runs")
+    sim.setup(timestep=1.0, out="runs")
     cells, source = integrators(4), sim.Population(2, sim.SpikeSourcePoisson(rate=0))
     cells.set(i_offset=1)
     source.record("spikes")
@@ -136,7 +136,7 @@ def test_a_bad_change_is_refused_and_can_be_mended(spoil):
 
 @pytest.mark.filterwarnings("ignore:.*at most once")
 def test_background_noise_follows_its_rate_and_keeps_its_past():
-    sim.setup(out="runs")
+    sim.setup(timestep=1.0, out="runs")
     noise, cells = sim.Population(1000, sim.SpikeSourcePoisson(rate=3000)), integrators(1000)
     sim.Projection(noise, cells, sim.OneToOneConnector(), sim.StaticSynapse(weight=1, delay=1))
     rates = [3000, 50, 0, 90, 5000, 20]
@@ -168,9 +168,19 @@ def test_a_changed_step_source_drops_its_old_steps():
     )
 
 
+def test_a_value_that_is_written_into_a_step_source_is_injected():
+    cells, source = integrators(1), sim.StepCurrentSource(times=[1, 4], amplitudes=[1, 2])
+    cells.inject(source)
+    sim.run(3)
+    source.amplitudes[1] = 0.7
+    source.times[1] = 5
+    sim.run(4)
+    np.testing.assert_allclose(currents(cells).T, [[0, 1, 1, 1, 1, 0.7, 0.7]], atol=1e-4)
+
+
 def test_many_short_sources_add_up_however_the_run_is_divided():
     def potentials(turns, made_at):
-        sim.setup(threads=1)
+        sim.setup(timestep=1.0, threads=1)
         cell = sim.Population(1, sim.IF_curr_exp(v_thresh=np.inf))
         cell.record("v")
         sim.run(made_at)
@@ -215,7 +225,7 @@ def test_an_ac_source_has_its_phase_at_its_start():
 
 def test_noise_is_each_cells_own_and_new_in_each_trial():
     def noisy(*durations):
-        sim.setup()
+        sim.setup(timestep=1.0)
         cells = integrators(3000)
         source = sim.NoisyCurrentSource(mean=1, stdev=2, start=1, stop=401, dt=2, rng=sim.NativeRNG(seed=3))
         cells.inject(source)
@@ -269,13 +279,13 @@ import multiprocessing
 import pyNN.myelin as sim
 
 def count(current):
-    sim.setup(threads=1)
+    sim.setup(timestep=1.0, threads=1)
     cells = sim.Population(1, sim.IF_curr_exp(i_offset=current))
     cells.record("spikes")
     sim.run(50)
     return cells.mean_spike_count()
 
-sim.setup(threads=1, out="runs")
+sim.setup(timestep=1.0, threads=1, out="runs")
 sim.Population(1, sim.IF_curr_exp()).record(["spikes", "v"])
 sim.run(5)
 with multiprocessing.get_context("fork").Pool(2) as pool:

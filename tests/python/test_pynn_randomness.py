@@ -73,7 +73,7 @@ def uniform(rng=None):
 
 
 def trial(rule, rng, weight=1.0, others=0, **options):
-    sim.setup(**options)
+    sim.setup(timestep=1.0, **options)
     cells = cells_of(12)
     for seed in range(others):
         sim.Projection(cells, cells, RULES[rule](sim.NumpyRNG(100 + seed)))

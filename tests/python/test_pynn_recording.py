@@ -114,7 +114,7 @@ def test_what_was_recorded_outlives_the_recording_and_a_failed_write():
     sim.run(20)
     with pytest.raises(Exception, match="extension"):
         cells.write_data("data.unknown", clear=True)
-    sim.setup()
+    sim.setup(timestep=1.0)
     assert trains(cells) == [[time for time in train if time <= 20] for train in trains(twin)]
     np.testing.assert_array_equal(voltage(cells)[:21], voltage(twin)[:21])
     assert np.isnan(voltage(cells)[21:]).all()

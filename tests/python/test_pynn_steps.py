@@ -54,7 +54,7 @@ def test_a_change_within_a_tick_acts_from_then_on():
     assert trains(source) == [[2.2, 2.4, 3.7]]
     sim.reset()
     sim.run(3)
-    sim.setup()
+    sim.setup(timestep=1.0)
     assert trains(source) == [[2.1, 2.4]]
 
 

@@ -46,6 +46,31 @@ def test_offers_that_bunch_are_logged_in_order_and_closing_keeps_the_last():
         assert again.digest() == digest
 
 
+def test_of_offers_that_bunch_the_log_has_each_ticks_newest():
+    model = myelin.Model()
+    cells = model.module("eye").population("cells", 1, "IF_curr_exp")
+    # With a short deadline, a slow answer would move an offer to a later tick.
+    model.sensor("light", cells, deadline=200, delay=250)
+    with myelin.start(model, "run", ENDLESS, threads=1) as job:
+        with job.connect() as run:
+            wait_until(lambda: run.saved() > 0, "the clock runs")
+            brackets = []
+            while len(brackets) < 2000 or brackets[-1][0] <= brackets[0][0] + 50:
+                before = run.tick()
+                run.offer("light", [len(brackets)])
+                brackets.append((before, run.tick()))
+        with job.connect() as run:
+            logged = [(sample.tick, int(sample.values[0])) for sample in run.inputs()]
+        job.stop()
+    counts = {count for _, count in logged}
+    for index, (own, following) in enumerate(itertools.pairwise(brackets)):
+        if own[0] == following[1]:
+            assert index not in counts
+        elif own[1] < following[0]:
+            assert index in counts
+    assert all(tick >= brackets[index][0] for tick, index in logged)
+
+
 @pytest.mark.parametrize(("channels", "deadline"), [(2, 1), (5000, 20)])
 def test_one_offer_before_the_clock_starts_is_accepted_once(channels, deadline):
     model = myelin.Model()
@@ -95,11 +120,11 @@ def test_a_bad_offer_is_refused(pace, sensor, values, cause):
 def test_now_is_never_early_and_at_gives_any_tick():
     with myelin.start(loop_model(), "run", ENDLESS, threads=1) as job, job.connect() as run:
         muscle = run.actuator("muscle", start=0)
-        seen, early = [], 0
+        seen = []
         for _ in itertools.islice(run.ticks(), 600):
             seen.append(muscle.now())
-            early += seen[-1][0] >= run.tick()
-        assert early < 60  # a correction of the client's clock may come between the two calls
+            assert run.time_until(seen[-1][0] + 1) < 0.001
+            assert seen[-1][0] < run.tick()
         assert [tick for tick, _ in seen] == sorted(tick for tick, _ in seen)
         ahead = run.tick() + 100
         asked = [ahead, ahead, 3, 500, 499, ahead + 1]

@@ -44,6 +44,14 @@ def test_a_scan_gives_each_sectors_nearest_valid_return():
             metres.sample(scan(ranges))
 
 
+def test_a_scanner_without_a_range_limit_needs_a_max():
+    free = scan([1, INF, INF, 12])
+    free.range_max = INF
+    assert sensor("LaserScan", max=10).sample(free).tolist() == [1, 10, 10, 10]
+    with pytest.raises(BadMessage, match="not finite"):
+        sensor("LaserScan").sample(free)
+
+
 @pytest.mark.parametrize(("first", "step"), [(0, 1), (-180, 1), (180, -1)])
 def test_angles_pick_the_same_sectors_of_any_scanner(first, step):
     things = {80: 1, 10: 2, 350: 3, 280: 3.5, 180: 0.6}
@@ -61,6 +69,27 @@ def test_joints_go_by_name_and_may_come_in_several_messages():
     assert signed.sample(Fields(name=["c"], position=[])) is None
     with pytest.raises(BadMessage, match="0 values of position for 2 joints"):
         signed.sample(Fields(name=["a", "b"], position=[]))
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_both_rays_on_the_arcs_edges_count_and_none_beyond(sign):
+    message = scan([0.6, 1, 3, 3, 3, 2, 0.7], float(np.float32(-0.6)), float(np.float32(0.2)))
+    assert (
+        sensor("LaserScan", angles=[-0.4 * sign, 0.4 * sign]).sample(message).tolist() == [1, 3, 3, 2][::sign]
+    )
+
+
+def test_a_sector_that_has_never_seen_is_not_free():
+    with pytest.raises(BadMessage, match="sector 2"):
+        sensor("LaserScan").sample(scan([1, 1, NAN, 1]))
+
+
+def test_a_refused_joint_does_not_spoil_other_drivers_messages():
+    joints = sensor("JointState", joints=list("abcd"))
+    joints.sample(Fields(name=list("abcd"), position=[1, 2, 3, 4]))
+    with pytest.raises(BadMessage, match='joint "b"'):
+        joints.sample(Fields(name=["a", "b"], position=[7, NAN]))
+    assert joints.sample(Fields(name=["c"], position=[5])).tolist() == [1, 2, 5, 4]
 
 
 def test_a_command_is_mixed_scaled_and_limited():

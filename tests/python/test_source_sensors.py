@@ -73,7 +73,7 @@ def test_a_camera_loses_no_event_with_a_member(cli):
         sent = {first + k: random.integers(0, 640 * 480, 1000) for k in range(600)}
         receipts = [run.send("camera", tick, events) for tick, events in sent.items()]
         run.send("light", first, [200])
-        leader = next(node for node in run.status()["nodes"] if "input_leader" in node["roles"])
+        leader = cli.leader("run")
         wait_until(lambda: run.tick() > first + 200, "the events are under way")
         os.kill(leader["pid"], signal.SIGKILL)
         accepted = [tick for tick, receipt in zip(sent, receipts) if receipt.result(60) == "accepted"]

@@ -32,6 +32,11 @@ class Lab(Cluster):
         self.listed = list(indices)
         self.write(self.file, "cluster.key")
 
+    def retire(self, *indices):
+        """Of nodes that are down, while the others are up."""
+        self.relist(*self.others(*indices))
+        self.myelin("cluster", "up", self.file)
+
     def launch_with(self, program):
         """Lets commands start the nodes."""
         file = self.myelin.folder / self.file

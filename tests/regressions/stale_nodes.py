@@ -26,11 +26,18 @@ def begin_on_first_three(lab, ticks, homes=(0, 2)):
 
 
 def finished_at_1000(cli, size, homes=(0, 2)):
+    """n0, n1 and n2 are the members. It begins afresh if one was held up and lost its seat to an outsider."""
     lab = Lab(cli, size)
-    begin_on_first_three(lab, 1000, homes).wait()
-    await_verified(cli, "run")
-    time.sleep(1)  # for the nodes to store the end
-    return lab
+    for _ in range(12):
+        begin_on_first_three(lab, 1000, homes).wait()
+        await_verified(cli, "run")
+        time.sleep(1)  # for the nodes to store the end
+        if size == 3 or wait_until(lambda: lab.with_role("run", "input_log"), "it has members") == [0, 1, 2]:
+            return lab
+        lab.cut_power()
+        for folder in ("run", *map(lab.data, lab.listed)):
+            shutil.rmtree(folder)
+    raise AssertionError("the first three nodes never kept their seats")
 
 
 def with_n2_written_off(cli):

@@ -132,6 +132,14 @@ class Myelin:
 
         return wait_until(status_once_saved, f"{run} has saved {ticks} ticks")
 
+    def leader(self, run):
+        """The status of the node that leads the input log. A busy machine has elections at any time."""
+
+        def leading():
+            return [node for node in self.status(run)["nodes"] if "input_leader" in node["roles"]]
+
+        return wait_until(leading, "the input log has a leader")[0]
+
     def processes(self):
         """The command lines, by process id, of everything that this object started, directly or not."""
         found = {}

@@ -126,7 +126,7 @@ def test_resume_after_every_machine_crashed(myelin, model, gone_for_good):
     cluster = Cluster(myelin, 4).start()
     start_run(myelin, cluster, model)
     status = myelin.status("run")
-    member = next(index for index, node in enumerate(status["nodes"]) if "input_leader" in node["roles"])
+    member = int(myelin.leader("run")["name"][1:])
     cluster.kill()
     myelin.end_all()
 

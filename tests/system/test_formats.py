@@ -10,8 +10,8 @@ from make_stored_run import SNAPSHOT, TICKS, reading
 
 FIXTURES = REPOSITORY / "tests" / "fixtures"
 # The second has a module in parts. The later ones have pages, packed samples, interventions and a snapshot,
-# and the last also fine steps and an own cell.
-EVERY_FORMAT = ["format-1", "format-2", "format-2-learning", "format-3", "format-4"]
+# and the last two also fine steps and an own cell.
+EVERY_FORMAT = ["format-1", "format-2", "format-2-learning", "format-3", "format-4", "format-5"]
 
 
 def unpack(name, folder):
@@ -63,14 +63,14 @@ def formats_of(*files):
 
 
 def test_a_new_or_resumed_run_is_in_a_format_that_earlier_programs_refuse(myelin, tmp_path):
-    """They read formats 1 to 3, and the oldest of them take a run that learns for a static one."""
+    """They read formats 1 to 4, and the oldest of them take a run that learns for a static one."""
     unpack("format-2-learning", tmp_path)
     myelin("keygen", "run/key")
     myelin("resume", "run", "--ticks", 10, status=2)
     assert formats_of(*tmp_path.glob("run/setup*")) == {2}
     myelin("resume", "run", "--ticks", TICKS + 100)
     myelin.run("run/model.toml", "new", 64)
-    assert formats_of(*tmp_path.glob("*/setup*"), *tmp_path.glob("new/nodes/*/*/setup")) == {4}
+    assert formats_of(*tmp_path.glob("*/setup*"), *tmp_path.glob("new/nodes/*/*/setup")) == {5}
 
 
 @pytest.mark.parametrize("node", range(3))

@@ -1,9 +1,12 @@
 """`myelin import` of SONATA networks."""
 
 import csv
+import json
+import os
 import struct
 import tomllib
 
+import h5py
 import nest
 import numpy as np
 import pytest
@@ -329,3 +332,162 @@ def test_a_network_that_pynn_exported_comes_in_whole(myelin):
 def test_a_parameter_that_nest_would_not_get_is_told(myelin, circuit):
     circuit.nodes("v1", [point() | {"C_m": 100}], [0])
     assert '"C_m" is left out' in imported(myelin, circuit)[1]
+
+
+@pytest.mark.parametrize("way", ["storage", "link", "soft link", "virtual"])
+def test_a_dataset_leads_to_no_other_file(myelin, circuit, tmp_path, way):
+    small(circuit)
+    private = str(tmp_path / "private.h5")
+    with h5py.File(private, "w") as file:
+        file["secret"] = [1.0, 2.0]
+    with circuit.open("in_to_v1") as file:
+        group = file["edges/in_to_v1/0"]
+        if way == "storage":
+            group.create_dataset("syn_weight", (2,), "u1", external=[(private, 0, 2)])
+        elif way == "link":
+            group["syn_weight"] = h5py.ExternalLink(private, "secret")
+        elif way == "soft link":
+            file["door"] = h5py.ExternalLink(private, "/")
+            group["syn_weight"] = h5py.SoftLink("/door/secret")
+        else:
+            layout = h5py.VirtualLayout((2,), "f8")
+            layout[:] = h5py.VirtualSource(private, "secret", (2,))
+            group.create_virtual_dataset("syn_weight", layout)
+    assert "another file" in refusal(myelin, circuit.write())
+
+
+def test_a_file_outside_the_folder_is_told_and_a_pipe_refused(myelin, circuit, tmp_path):
+    small(circuit)
+    file = circuit.folder / "parts/v10.json"
+    moved = file.rename(tmp_path / "cell.json")
+    os.mkfifo(file)
+    assert "is a pipe" in refusal(myelin, circuit.write())
+    file.unlink()
+    file.symlink_to(moved)
+    assert f"read from {tmp_path.resolve()}, outside" in imported(myelin, circuit)[1]
+
+
+def test_values_that_a_file_only_claims_are_not_read(myelin, circuit):
+    small(circuit)
+    with circuit.open("v1") as file:
+        file.create_dataset("nodes/v1/0/dynamics_params/C_m", (10**8,), "f8", fillvalue=250)
+        file["nodes/v1/node_group_index"][3] = 10**8 - 1
+    assert "claims more values" in refusal(myelin, circuit.write())
+
+
+def test_a_compressed_file_of_alike_nodes_is_read(myelin, circuit):
+    circuit.nodes("v1", [VIRTUAL], [0])
+    with circuit.open("v1") as file:
+        del file["nodes/v1"]
+        file.create_dataset("nodes/v1/node_type_id", data=np.full(200_000, 100, "u1"), compression="gzip")
+    assert "200000 neurons" in imported(myelin, circuit)[1]
+
+
+def test_an_endless_line_is_refused(myelin, circuit):
+    small(circuit)
+    (circuit.folder / "parts/v1.csv").write_text("a" * 2**21)
+    assert "bytes in a line" in refusal(myelin, circuit.write())
+
+
+def test_the_files_are_merged_and_all_that_is_unused_is_named(myelin, circuit):
+    small(circuit, colour="red")
+    with circuit.open("v1") as file:
+        file["nodes/v1/0/x"] = np.zeros(4)
+    del circuit.simulation["inputs"]
+    circuit.simulation["run"]["n_runs"] = 2
+    config = circuit.write()
+    clamp = {"input_type": "current_clamp", "module": "IClamp", "amp": 5, "delay": 1, "duration": 1}
+    outer = {
+        "run": {"dt": 0.5},
+        "conditions": {"v_init": -61},
+        "inputs": {"a": clamp | {"node_set": "v1", "noise": 1}},
+    }
+    config.write_text(json.dumps(json.loads(config.read_text()) | outer))
+    said = myelin("import", config, "--out", "model").stderr
+    model = tomllib.loads((myelin.folder / "model/model.toml").read_text())
+    assert (model["step"], len(model["stimulus"])) == (0.1, 1)
+    assert model["module"][1]["population"][0]["initial"] == {"v": -61}
+    assert {line for line in said.splitlines() if "not used" in line} == {
+        '"config.json": not used: "inputs.a.noise", "run"',
+        '"simulation.json": not used: "run.n_runs"',
+        'edges "in_to_v1": not used: "colour"',
+        'nodes "v1": not used: "ei", "x"',
+    }
+    assert "v_init, which BMTK ignores" in said
+
+
+def test_inputs_are_bmtks_or_the_difference_is_told(myelin, circuit):
+    small(circuit)
+    circuit.input("steps", "current_clamp", "IClamp", "v1", amp=[300, 350], delay=[0, 50], duration=[150, 10])
+    circuit.spikes("in", [0], [5.0])
+    circuit.simulation["inputs"]["trains"]["use_parrot_neurons"] = True
+    model, said = imported(myelin, circuit)
+    assert [tuple(each.values())[1:] for each in model["stimulus"]] == [(0.3, 0, 50), (0.35, 50, 60)]
+    assert array_of(myelin, model["module"][0]["population"][0]["params"]["spike_ticks"]) == [0, 5]
+    assert "BMTK skips it" in said
+    assert "a step before they do in BMTK" in said
+
+
+@pytest.mark.parametrize(
+    ("nodes", "neurons"),
+    [
+        ("all", "0:3"),
+        ([1, 2], "1:3"),
+        ({"opsin": False}, "0:1"),
+        ({"lit": True}, "2:3"),
+        ([0, {"opsin": 7}], "0:1"),
+    ],
+)
+def test_node_sets_are_bmtks(myelin, circuit, nodes, neurons):
+    types = [point() | {"opsin": opsin} for opsin in (False, True)]
+    circuit.nodes("v1", types, [0, 1, 1], [{"lit": [False, False, True]}])
+    circuit.input("pulse", "current_clamp", "IClamp", nodes, amp=1, delay=1, duration=1)
+    model, said = imported(myelin, circuit)
+    assert [each["to"] for each in model["stimulus"]] == [f"v1.v1[{neurons}]"]
+    assert ("select no node" in said) == (nodes == [0, {"opsin": 7}])
+
+
+def test_an_edges_own_values_come_before_its_types_file(myelin, circuit):
+    small(circuit, dynamics_params={"weight": 1, "delay": 1})
+    (circuit.folder / "own").mkdir()
+    (circuit.folder / "own/in_to_v10.json").write_text('{"weight": 2000, "delay": 9}')
+    circuit.networks["edges"][0]["populations"] = {"in_to_v1": {"synaptic_models_dir": "own"}}
+    with circuit.open("in_to_v1") as file:
+        file["edges/in_to_v1/0/delay"] = [2, 3]
+    assert "weight is that of the type's JSON file, as in NEST" in imported(myelin, circuit)[1]
+    assert rows_of(myelin, "in.v1.csv") == [["0", "0", "2", "2"], ["1", "3", "2", "3"]]
+
+
+def test_gap_junctions_and_other_kinds_of_population_are_refused(myelin, circuit):
+    small(circuit, is_gap_junction=True)
+    circuit.nodes("glia", [point()], [0])
+    circuit.networks["nodes"][2]["populations"] = {"glia": {"type": "astrocyte"}}
+    circuit.networks["gap_juncs"] = [{"gap_juncs_file": "gaps.h5"}]
+    said = refusal(myelin, circuit.write())
+    for cause in ("a gap junction (2 times)", "gap_juncs", '"astrocyte"'):
+        assert cause in said
+
+
+def test_pandas_index_shifts_no_spike(myelin, circuit):
+    small(circuit)
+    (circuit.folder / "spikes.csv").write_text(" timestamps population node_ids\n0 5.0  1\n1 7.0 in 1\n")
+    circuit.input("trains", "spikes", "csv", "in", input_file="spikes.csv")
+    model, _ = imported(myelin, circuit)
+    assert array_of(myelin, model["module"][0]["population"][0]["params"]["spike_ticks"]) == [1, 4.9, 1, 6.9]
+
+
+def test_a_space_before_the_header_shifts_no_spike(myelin, circuit):
+    small(circuit)
+    (circuit.folder / "spikes.csv").write_text(" timestamps node_ids population\n5.0 1 in\n7.0 1  in\n")
+    circuit.input("trains", "spikes", "csv", "in", input_file="spikes.csv")
+    model, _ = imported(myelin, circuit)
+    assert array_of(myelin, model["module"][0]["population"][0]["params"]["spike_ticks"]) == [1, 4.9, 1, 6.9]
+
+
+def test_an_edge_takes_false_as_text_and_nan_as_no_value(myelin, circuit):
+    small(circuit, dynamics_params={"weight": 2000, "delay": 9})
+    with circuit.open("in_to_v1") as file:
+        file["edges/in_to_v1/0/is_gap_junction"] = ["False", "False"]
+        file["edges/in_to_v1/0/syn_weight"] = [float("nan"), 3000]
+    imported(myelin, circuit)
+    assert rows_of(myelin, "in.v1.csv") == [["0", "0", "2", "9"], ["1", "3", "3", "9"]]

@@ -91,3 +91,27 @@ def test_what_a_link_leads_to_is_not_passed_on(myelin, tmp_path, received, comma
     myelin(command[0], received, "--out", "out", *command[1:])
     key = (tmp_path / "mine.key").read_bytes().strip()
     assert not [path for path in (tmp_path / "out").rglob("*") if path.is_file() and key in path.read_bytes()]
+
+
+@pytest.mark.parametrize("name", ["run.json", "startup.json", "rover.json"])
+def test_no_json_file_crashes_or_hangs_a_reader(myelin, received, name):
+    (received / name).write_text('{"format": ' + "[" * 200_000 + "]" * 200_000 + ', "id": 1}')
+    assert "nested too deeply" in myelin("report", received, status=1).stderr
+    (received / name).unlink()
+    os.mkfifo(received / name)
+    assert "is a pipe" in myelin("report", received, status=1).stderr
+
+
+def test_its_text_does_not_steer_the_terminal(myelin, received):
+    text = "\x1b[2J\x9b2J"
+    (received / "startup.json").write_text(json.dumps({"startup_s": text}))
+    shown = myelin("report", received).stdout
+    assert "\\x1b[2J\\x9b2J" in shown
+    assert not {"\x1b", "\x9b"} & set(shown)
+
+
+def test_a_reader_waits_for_no_pipe(myelin, received):
+    for file in (received / "setup", *received.glob("nodes/node0/*/input-log/input.log")):
+        file.unlink()
+        os.mkfifo(file)
+    assert myelin.status(received)["saved_ticks"] == 100

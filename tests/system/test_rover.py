@@ -124,9 +124,9 @@ def test_a_paused_rover_still_sends_every_tick_and_counts_as_the_log_does(myelin
 
 def test_the_rover_drives_on_when_the_leader_dies(myelin):
     command = start(myelin, "run", 5000)
-    nodes = myelin.wait_for_saved("run", 500)["nodes"]
+    myelin.wait_for_saved("run", 500)
     pid = rover_pid(myelin)
-    os.kill(next(node["pid"] for node in nodes if "input_leader" in node["roles"]), signal.SIGKILL)
+    os.kill(myelin.leader("run")["pid"], signal.SIGKILL)
     myelin.wait_for_saved("run", 2000)
     assert rover_pid(myelin) == pid
     command.wait()

@@ -27,10 +27,11 @@ class View:
         self.command.wait_for("Ctrl-C")
         self.url = output.read_text().strip()
         self.address = urllib.parse.urlsplit(self.url).netloc
+        self.secret = urllib.parse.urlsplit(self.url).path.rstrip("/")
 
-    def request(self, path, method="GET", **headers):
+    def request(self, path, method="GET", secret=None, **headers):
         connection = http.client.HTTPConnection(self.address)
-        connection.request(method, path, headers=headers)
+        connection.request(method, (self.secret if secret is None else secret) + path, headers=headers)
         response = connection.getresponse()
         return response.status, response.read().decode()
 
@@ -140,7 +141,19 @@ def test_server_answers_only_to_its_own_names(myelin):
     assert "--listen" in myelin("view", "run", "--listen", "70000", status=2).stderr
     view.command.signal(signal.SIGINT)
     view.command.wait()
-    assert View(myelin, "run", "--listen", view.address).url == view.url
+    assert View(myelin, "run", "--listen", view.address).address == view.address
+
+
+def test_only_the_printed_address_shows_the_run(myelin):
+    view = View(myelin, myelin.run(myelin.write(noisy_ring()), "run", 50))
+    paths = ["/", "/api/model", "/api/state", "/api/window"]
+    for secret in ["", view.secret[:-1], view.secret[:-1] + "x"]:
+        assert {view.request(path, secret=secret)[0] for path in [*paths, "/metrics"]} == {403}
+    view.command.signal(signal.SIGINT)
+    view.command.wait()
+    fixed = View(myelin, "run", "--listen", view.address)
+    assert {fixed.request(path, secret=secret)[0] for path in paths for secret in ("", view.secret)} == {403}
+    assert fixed.request("/metrics", secret="")[0] == 200
 
 
 def test_a_busy_live_run_is_only_sampled(myelin):

@@ -5,7 +5,6 @@ from pyNN.connectors import (
     ArrayConnector,
     CloneConnector,
     FixedProbabilityConnector,
-    FromListConnector,
     IndexBasedProbabilityConnector,
     OneToOneConnector,
 )
@@ -33,6 +32,7 @@ from .connectors import (
     FixedNumberPreConnector,
     FixedTotalNumberConnector,
     FromFileConnector,
+    FromListConnector,
 )
 from .control import (
     connect,

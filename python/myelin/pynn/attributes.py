@@ -13,8 +13,10 @@ from pyNN.recording import files
 
 from .listing import SOURCE, TARGET, TYPES, Columns
 from .plasticity import shared_value
+from .signs import Signs
 from .simulator import Floats, state
-from .synapse_values import Signs, exact_delay, over_pairs, rounded_delays, values_at
+from .synapse_values import exact_delay, over_pairs, rounded_delays, values_at
+from .units import plain, takes_units
 
 _OF_EACH = ("weight", "delay")
 # From all synapses' values and the index of each pair's first.
@@ -42,20 +44,20 @@ class Connection(common.Connection):
         if name not in _OF_EACH:
             raise AttributeError(f"cannot set {name}")
         self._projection.refuse_if_stale()
-        self._projection.change(name, self._index, self._projection.checked(name, value))
+        self._projection.change(name, self._index, self._projection.checked(name, plain(value)))
 
     def as_tuple(self, *names: str) -> tuple[Any, ...]:
         return tuple(getattr(self, name) for name in names)
 
 
-class _InhibitoryFile:
-    """Tells a model's `file` that these positive weights inhibit. To PyNN's readers it is a comment."""
+class _FileWithRemark:
+    """Tells a model's `file` whether these conductances excite or inhibit. To PyNN it is a comment."""
 
-    def __init__(self, file: Any) -> None:
-        self._file, self.close = file, file.close
+    def __init__(self, file: Any, remark: str) -> None:
+        self._file, self.close, self._remark = file, file.close, remark
 
     def write(self, data: Any, metadata: dict[str, Any]) -> None:
-        self._file.write(data, {"columns": f"{metadata['columns']}  # inhibitory"})
+        self._file.write(data, {"columns": f"{metadata['columns']}  # {self._remark}"})
 
 
 class Attributes(common.Projection):
@@ -101,6 +103,7 @@ class Attributes(common.Projection):
     def connections(self) -> list[Connection]:
         return list(self)
 
+    @takes_units
     def set(self, **attributes: Any) -> None:
         """Also takes a list with a value for each synapse, in the order of get()."""
         self.refuse_if_stale()
@@ -135,8 +138,8 @@ class Attributes(common.Projection):
         path = os.fspath(file) if isinstance(file, os.PathLike) else file
         if isinstance(path, str):
             path = files.StandardTextFile(path, mode="w")
-        if isinstance(path, files.StandardTextFile) and self.signs.in_model < 0 and format == "list":
-            path = _InhibitoryFile(path)
+        if isinstance(path, files.StandardTextFile) and self.signs.remark and format == "list":
+            path = _FileWithRemark(path, self.signs.remark)
         super().save(names, path, format, *arguments, **keywords)
 
     def _refuse_drawn(self, names: Iterable[str]) -> None:

@@ -6,6 +6,8 @@ from typing import Any
 import numpy as np
 from pyNN import connectors
 
+from .units import plain
+
 
 class AllToAllConnector(connectors.AllToAllConnector):
     def __init__(self, allow_self_connections: Any = True, *arguments: Any, **keywords: Any) -> None:
@@ -43,6 +45,11 @@ class DisplacementDependentProbabilityConnector(connectors.DisplacementDependent
     def __init__(self, disp_function: Any, *arguments: Any, **keywords: Any) -> None:
         expression = self.DisplacementExpression(disp_function)
         connectors.IndexBasedProbabilityConnector.__init__(self, expression, *arguments, **keywords)
+
+
+class FromListConnector(connectors.FromListConnector):
+    def __init__(self, conn_list: Any, *arguments: Any, **keywords: Any) -> None:
+        super().__init__(plain(conn_list), *arguments, **keywords)
 
 
 class FromFileConnector(connectors.FromFileConnector):

@@ -22,6 +22,7 @@ from .projections import Projection
 from .segment import Segment
 from .simulator import in_steps, snapped, state
 from .translation import all_inputs, translate, with_recorded_spikes
+from .units import takes_units
 from .waveforms import Steps
 
 _MOST_STEPS_PER_MS = 100
@@ -56,7 +57,10 @@ state.synapses_at = lambda projection, time: _clock.segment.synapses(projection,
 atexit.register(lambda: _clock.segment.discard())
 
 
-def setup(timestep: float = 1.0, min_delay: float | str = "auto", **extra: Any) -> int:
+@takes_units
+def setup(
+    timestep: float = common.control.DEFAULT_TIMESTEP, min_delay: float | str = "auto", **extra: Any
+) -> int:
     """Also takes `rng_seed`, `out` and the options of `myelin.run`. Other backends' options are ignored."""
     steps_per_ms = round(1 / timestep) if timestep > 0 else 0
     if steps_per_ms > _MOST_STEPS_PER_MS or snapped(steps_per_ms * timestep) != 1:

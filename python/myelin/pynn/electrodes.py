@@ -16,6 +16,7 @@ from .generators import seed_from
 from .populations import Cells, Population, parts_of
 from .same_names import SameNames
 from .simulator import NEVER, Floats, Indices, hashed, in_steps, is_steps, snapped, state
+from .units import takes_units
 from .waveforms import Noise, Sine, Steps, Waveform
 
 
@@ -35,6 +36,8 @@ class Injection:
 
 
 class CurrentSource(StandardCurrentSource):
+    set_parameters = takes_units(StandardCurrentSource.set_parameters)
+
     def __init__(self, **parameters: Any) -> None:
         object.__setattr__(self, "_values", {})
         super().__init__(**parameters)
@@ -138,6 +141,8 @@ class DCSource(SameNames, CurrentSource, electrodes.DCSource):
 
 
 class StepCurrentSource(SameNames, CurrentSource, electrodes.StepCurrentSource):
+    """As in NEST, a current that flows when it gets new times goes on until the first of them."""
+
     def _check(self, values: dict[str, Any]) -> None:
         times = values["times"]
         if not (np.all(snapped(times) >= 0) and np.all(np.diff(times) > 0)):
@@ -147,11 +152,24 @@ class StepCurrentSource(SameNames, CurrentSource, electrodes.StepCurrentSource):
                 f"of a StepCurrentSource's times in one {state.dt:g} ms step, only the last counts",
                 stacklevel=2,
             )
+        self._checked = {name: each.copy() for name, each in values.items()}
+
+    def injection(self) -> Injection:
+        # A script may have written into the arrays, as in source.amplitudes[1] = 0.7.
+        if not all(np.array_equal(self._values[name], each) for name, each in self._checked.items()):
+            self.set_parameters(**self._values)
+        return super().injection()
 
     def waveform(self) -> Waveform:
         if len(self.times) != len(self.amplitudes):
             raise ValueError("a StepCurrentSource needs as many amplitudes as times")
-        return Steps(_steps(self.times).tolist(), self.amplitudes.tolist())
+        steps, amplitudes = _steps(self.times).tolist(), self.amplitudes.tolist()
+        if self._delivered:
+            _, now, injection = self._delivered[-1]
+            flowing = float(injection.waveform.at(now, 1)[0])
+            if flowing and not (steps and steps[0] <= now):
+                return Steps([now, *steps], [flowing, *amplitudes])
+        return Steps(steps, amplitudes)
 
 
 class ACSource(SameNames, CurrentSource, electrodes.ACSource):

@@ -11,6 +11,7 @@ from .. import plasticity as rules
 from ..model import Plasticity
 from .models import StaticSynapse, WithLeastDelay
 from .same_names import SameNames
+from .units import takes_units
 
 _DELAY_IS: dict[float, rules.DelayIs] = {0: "axonal", 1: "dendritic"}
 
@@ -48,6 +49,8 @@ class GutigWeightDependence(SameNames, synapses.GutigWeightDependence):
 
 
 class STDPMechanism(WithLeastDelay, synapses.STDPMechanism):
+    __init__ = takes_units(synapses.STDPMechanism.__init__)
+
     def __copy__(self) -> "STDPMechanism":
         """Checked anew, since the script may have given it other parts."""
         other = object.__new__(type(self))

@@ -19,6 +19,7 @@ from .generators import live, usable
 from .models import cell_name, has_equations, with_rows_listed
 from .recording import Recorder
 from .simulator import Floats, Indices, state
+from .units import plain, takes_units
 
 DEFAULT_MODULE = "main"
 Parameters = dict[str, NDArray[Any]]
@@ -105,7 +106,7 @@ class Cells(Recorded, Sampled, common.BasePopulation):
             file = None
         if not (file is None or isinstance(file, str) or hasattr(file, "write_block")):
             raise TypeError(f"to_file is a file's name or a Neo IO, not {file!r}")
-        super().record(variables, None, sampling_interval, locations)
+        super().record(variables, None, plain(sampling_interval), locations)
         if file is not None:
             self.recorder.file = file
             state.write_on_end.append((self, copy(variables), file))
@@ -133,9 +134,11 @@ class Cells(Recorded, Sampled, common.BasePopulation):
         whole = model.Population(f"{self.whole.module}.{self.whole.name}", range(self.whole.size))
         return whole[int(self.indices[0]) : int(self.indices[-1]) + 1]
 
+    @takes_units
     def set(self, **parameters: Any) -> None:
         super().set(**with_rows_listed(parameters))
 
+    @takes_units
     def initialize(self, **initial_values: Any) -> None:
         for variable, value in initial_values.items():
             known = self.celltype.default_initial_values

@@ -1,5 +1,6 @@
 """Projections: a native rule where one means the same, and otherwise a list of synapses."""
 
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from copy import copy
 from dataclasses import replace
@@ -22,8 +23,9 @@ from .models import StaticSynapse, has_equations
 from .native import drawn_parameters, is_clipped, native_form
 from .plasticity import SYNAPSE_TYPES, STDPMechanism, TsodyksMarkramSynapse, rule_of, shared_parameters
 from .populations import Cells, FixedCells, Parameters, Population, parts_of, with_offsets
+from .signs import Signs, default_receptor
 from .simulator import Floats, Indices, hashed, state
-from .synapse_values import Signs, exact_delay, rounded_delays
+from .synapse_values import exact_delay, rounded_delays
 from .weight_changes import MOST_SYNAPSES, WeightChange, by_ends, weight_changes
 
 _MOST_TIME_CONSTANTS = 256  # each takes a projection of the model
@@ -59,7 +61,7 @@ class Projection(Attributes):
             )
         receptor = None if receptor_type == "default" else receptor_type
         kinds = getattr(postsynaptic_neurons, "receptor_types", ["excitatory"])
-        default = "excitatory" if "excitatory" in kinds else kinds[0]
+        default = default_receptor(kinds, 1)
         super().__init__(
             *ends, connector, copy(synapse_type), source, receptor or default, space or Space(), label
         )
@@ -67,20 +69,20 @@ class Projection(Attributes):
             raise NotImplementedError("source and location_selector are not supported: cells are points")
         for part in parts_of(self.pre) + parts_of(self.post):
             part.refuse_if_stale()
-        if isinstance(synapse_type, TsodyksMarkramSynapse) and any(
-            part.whole.cell == "PointNeuron" for part in parts_of(self.post)
-        ):
+        is_composed = any(part.whole.cell == "PointNeuron" for part in parts_of(self.post))
+        if isinstance(synapse_type, TsodyksMarkramSynapse) and is_composed:
             raise NotImplementedError("a TsodyksMarkramSynapse onto a PointNeuron is not supported")
-        self.signs = Signs(receptor, self.post.conductance_based, connector.safe)
+        self.signs = Signs(receptor, self.post, connector.safe, is_composed)
         self.drawn, self._drawn_seed = drawn_parameters(self.synapse_type)
         self.shared = shared_parameters(self.synapse_type, self.drawn)
-        self._indices: list[int] = []  # in the latest model, one for each of _parts()
+        self._indices: list[int] = []  # in the latest model, one for each of _parts(), then any more
         self._learnt: tuple[tuple[int, float], Floats] | None = None  # a trial and time, and its weights
         self._last_moment: tuple[int, float] | None = None  # of its network, once there is another
         self._engine_order: Indices | None = None
         self._engine_rows: dict[int, Indices] = {}  # by index in the model, once a weight has been set
         self._later_weights: Floats | None = None  # static ones, if they have been set since 0 ms
         self.weight_changes: list[WeightChange] = []  # since the last run()
+        self._run_weights: Floats = np.empty(0)  # from which those start
         self.settled = False  # whether its synapses have been read or run
         self._may_have_moved = False
         self._size: int | None = None
@@ -91,8 +93,8 @@ class Projection(Attributes):
             self._listing = Listing(self, sum(len(each) for each in state.all(Projection) if not each.native))
             self._columns = self._listing.run(connector)
             del self._listing
-        if self.signs.is_open and self.signs.seen == {-1} and "inhibitory" in kinds:
-            self.receptor_type = "inhibitory"
+        if self.signs.is_open and self.signs.seen == {-1}:
+            self.receptor_type = self.signs.receptors[-1]
         self.signs.may_mix = True
         if connector.callback:
             connector.callback(1.0)
@@ -101,7 +103,6 @@ class Projection(Attributes):
         state.before_module_changes.append(self._hold_synapses)
 
     def __len__(self) -> int:
-        """No layout changes it, so asking settles nothing."""
         if self._size is None:
             self._size = self._count()
         return self._size
@@ -166,17 +167,36 @@ class Projection(Attributes):
             state.refuse_once_running("changing the weight of a TsodyksMarkramSynapse")
         if len(weights) > MOST_SYNAPSES:
             state.refuse_once_running(f"changing weights in a projection of over {MOST_SYNAPSES} synapses")
-        changed = np.where(weights == before, np.nan, self.signs.in_model * weights)
+        if not self.weight_changes:
+            self._run_weights = before
+        differs = weights != self._run_weights
+        if differs.sum() + self._changes_beside() > MOST_SYNAPSES:
+            state.refuse_once_running(f"changing over {MOST_SYNAPSES} weights onto one module at once")
+        changed = np.where(differs, self.signs.in_model * weights, np.nan)
         least, most = np.clip(self._bounds(), -1e9, 1e9)
         if np.any((changed < least) | (changed > most)):
             low, high = sorted(self.signs.in_model * each + 0.0 for each in (least, most))
             raise errors.ConnectionError(f"the weights of {self.label} must be from {low:g} to {high:g}")
+        if self._names_receptors() and np.any(
+            changed * self._main_sign() * np.where(self._strays(), -1, 1) < 0
+        ):
+            state.refuse_once_running("moving a synapse to the other receptor of a cell of equations")
         in_order = changed[self._places()]
-        self.weight_changes += weight_changes({each: self._rows_of(each) for each in self._indices}, in_order)
+        rows = {each: self._rows_of(each) for each in self._indices}
+        self.weight_changes = list(weight_changes(rows, in_order))
         if self._is_learning():
             self._learnt = (self._moment(), weights)
         else:
             self._later_weights = weights
+
+    def _changes_beside(self) -> int:
+        """The most weights of other projections that wait for the next run() in a module of its targets."""
+        waiting: Counter[str] = Counter()
+        for other in state.all(Projection):
+            if other.weight_changes and other is not self:
+                count = sum(len(change.rows) for change in other.weight_changes)
+                waiting.update({part.whole.module: count for part in parts_of(other.post)})
+        return max(waiting[part.whole.module] for part in parts_of(self.post))
 
     def _rows_of(self, index: int) -> Indices:
         if index not in self._engine_rows:
@@ -206,7 +226,7 @@ class Projection(Attributes):
             keys.insert(1, np.concatenate([each.indices for each in parts])[columns[name]])
             part_of_cell = np.repeat(np.arange(len(parts)), [each.size for each in parts])
             part = part * len(parts) + part_of_cell[columns[name]]
-        keys.append(part)
+        keys += [part, self._strays()]
         order = np.lexsort(keys)
         differs = np.any([np.diff(key[order], prepend=-1) != 0 for key in keys], axis=0)
         if differs.all():
@@ -276,7 +296,7 @@ class Projection(Attributes):
                 self.native = None
         self._may_have_moved = False
 
-    def add_to(self, model: Model, parameters: dict[Population, Parameters]) -> list[Callable[[], int]]:
+    def add_to(self, model: Model, parameters: dict[Population, Parameters]) -> list[Callable[[], None]]:
         """As many projections for a rule as for a list. Returns calls that add any more that it needs."""
         self._list_if_moved()
         self._engine_order, self._engine_rows = None, {}
@@ -285,13 +305,19 @@ class Projection(Attributes):
             self._indices = self._add_rule(model)
             return []
         columns = self.columns()
-        more: list[Callable[[], int]] = []
+        more: list[Callable[[], None]] = []
+        main, strays = self._main_sign(), self._strays()
         self._indices = []
         for (first_source, source), (first_target, target) in self._parts():
             sources, targets = columns[SOURCE] - first_source, columns[TARGET] - first_target
             inside = (sources >= 0) & (sources < source.size) & (targets >= 0) & (targets < target.size)
             calls: list[Callable[[], int]] = []
-            for rows, plasticity in self._by_rule(np.flatnonzero(inside), time_constants):
+            groups = [
+                (main, *each) for each in self._by_rule(np.flatnonzero(inside & ~strays), time_constants)
+            ]
+            if len(others := np.flatnonzero(inside & strays)):
+                groups += [(-main, *each) for each in self._by_rule(others, time_constants)]
+            for sign, rows, plasticity in groups:
                 synapses = rules.listed(
                     source.indices[sources[rows]],
                     target.indices[targets[rows]],
@@ -306,13 +332,16 @@ class Projection(Attributes):
                         *ends,
                         synapses,
                         plasticity=plasticity,
-                        receptor=self.receptor_of(target),
+                        receptor=self.receptor_of(target, sign),
                         weight_seed=None if seed is None else hashed(seed, len(self._indices), len(calls)),
                     )
                 )
-            self._indices.append(calls[0]())
-            more += calls[1:]
+            self._add(calls[0])
+            more += [partial(self._add, call) for call in calls[1:]]
         return more
+
+    def _add(self, project: Callable[[], int]) -> None:
+        self._indices.append(project())
 
     def _time_constants(self, parameters: dict[Population, Parameters]) -> Floats | None:
         """The tau_psc of each synapse, unless the model file finds one for all by itself."""
@@ -340,8 +369,7 @@ class Projection(Attributes):
     def _inhibits(self) -> NDArray[np.bool_]:
         """For each synapse, or once for all. The sign decides, whatever the receptor type began as."""
         if self.native:
-            weight = self.native.weight
-            return np.array([(next(iter(weight.values()))[0] if isinstance(weight, dict) else weight) < 0])
+            return np.array([self._native_sign() < 0])
         weights = self.signs.in_model * self.columns()["weight"]
         return np.array(weights < 0 if np.any(weights > 0) else [np.any(weights < 0)])
 
@@ -355,9 +383,28 @@ class Projection(Attributes):
         values = time_constants[rows]
         return [(rows[values == value], {**plasticity, "tau_psc": value}) for value in np.unique(values)]
 
-    def receptor_of(self, target: Cells) -> dict[str, float] | None:
-        """Its factor gives the model's weights their sign in PyNN again."""
-        return {self.receptor_type: self.signs.in_model} if has_equations(target.celltype) else None
+    def receptor_of(self, target: Cells, sign: int = 0) -> dict[str, float] | None:
+        """For the model's weights of that sign, or else of the main one."""
+        return self.signs.factors(sign or self._main_sign()) if has_equations(target.celltype) else None
+
+    def _native_sign(self) -> int:
+        weight = self.native.weight if self.native else 0
+        numbers = next(iter(weight.values())) if isinstance(weight, dict) else [weight]
+        return int(np.sign(next(filter(None, numbers), 0)))
+
+    def _main_sign(self) -> int:
+        """In the model: that of all its weights if a rule says so, or else that of its receptor type."""
+        ruled = int(np.sign(self.signs.in_model * self.shared.get("w_max", 0))) or self._native_sign()
+        return ruled or (1 if self.receptor_type == self.signs.receptors[1] else -1)
+
+    def _names_receptors(self) -> bool:
+        """Whether each sign needs a projection of the model to itself."""
+        return self.signs.picks and self._reaches_equations()
+
+    def _strays(self) -> NDArray[np.bool_]:
+        """For each synapse, whether it is apart from the others in the model, for its sign."""
+        opposed = self._main_sign() * self.signs.in_model * self.columns()["weight"] < 0
+        return np.asarray(opposed & self._names_receptors())
 
     def _reaches_equations(self) -> bool:
         return any(has_equations(part.celltype) for part in parts_of(self.post))
@@ -421,6 +468,7 @@ class Projection(Attributes):
     def _count(self) -> int:
         if self.native and (count := self.native.count(*self.shape)) is not None:
             return count
+        self.settled = True  # another layout would draw another number
         return len((self._columns or self._draw())[SOURCE])
 
     def _draw(self) -> Columns:

@@ -6,6 +6,7 @@ from pyNN.parameters import ParameterSpace
 from pyNN.standardmodels import build_translations
 
 from .generators import live
+from .units import takes_units
 
 
 class SameNames:
@@ -13,6 +14,10 @@ class SameNames:
 
     default_parameters: ClassVar[dict[str, Any]]
     translations: ClassVar[dict[str, Any]]
+
+    @takes_units
+    def __init__(self, *arguments: Any, **parameters: Any) -> None:
+        super().__init__(*arguments, **parameters)
 
     def __init_subclass__(cls) -> None:
         cls.translations = build_translations(*((name, name) for name in cls.default_parameters))

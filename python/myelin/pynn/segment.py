@@ -29,7 +29,6 @@ class Segment:
         if self._half_stored:
             raise RunError("an error left the last run()'s data half stored: call reset() or setup()")
         self._history.note_present()
-        self._grid = math.gcd(self._grid, stop)
         pieces = self._simulate(stop) if state.all(Population) else {}
         with uninterrupted():
             self._half_stored = True
@@ -48,6 +47,7 @@ class Segment:
         for projection in state.all(Projection):
             projection.settled = True
             projection.weight_changes = []
+        self._grid = math.gcd(self._grid, stop)
         self._now = state.now = stop
 
     def synapses(self, projection: int, tick: int) -> Synapses:
@@ -71,11 +71,11 @@ class Segment:
         return math.gcd(self._grid, sampling_stride())
 
     def _simulate(self, stop: int) -> Pieces:
-        epoch = self._history.epochs[-1]
+        epoch, stride = self._history.epochs[-1], math.gcd(self._stride(), stop)
         try:
-            if not (self._run and self._run.serves(epoch, self._stride())):
+            if not (self._run and self._run.serves(epoch, stride)):
                 self.discard()
-                self._run = LiveRun(self._history, self._first_tick, self._stride())
+                self._run = LiveRun(self._history, self._first_tick, stride)
             return self._run.run_until(epoch, stop)
         except BaseException:
             self.discard()  # it is at no known tick

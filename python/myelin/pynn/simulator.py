@@ -35,7 +35,7 @@ class State(common.control.BaseState):
     def __init__(self) -> None:
         self.clear()
 
-    def clear(self, steps_per_ms: int = 1) -> None:
+    def clear(self, steps_per_ms: int = 10) -> None:
         super().__init__()
         self.steps_per_ms = steps_per_ms
         self.given_min_delay: float | None = None

@@ -14,7 +14,10 @@ Portion = tuple[Indices, list[list[float]]]  # cells, and the spike_ticks of eac
 
 def firing_steps(population: Population, times: Floats) -> Indices:
     """A spike's time is the end of its step, so a time between two steps goes to the later, as in NEST."""
-    stamps = np.ceil(in_steps(times))
+    nearest = np.rint(in_steps(times))
+    # A step's time in single precision may be just after that step.
+    is_a_steps = (np.minimum(nearest, NEVER) / state.steps_per_ms).astype(np.float32) == times
+    stamps = np.where(is_a_steps, nearest, np.ceil(in_steps(times)))
     if not np.all(stamps >= 1):
         raise NotImplementedError(f"spike_times of {population.label}: only times above 0 ms are supported")
     if (repeats := stamps[1:][np.diff(stamps) == 0]).size:

@@ -10,39 +10,9 @@ from pyNN.parameters import LazyArray
 
 from .generators import live
 from .simulator import Floats, Indices, in_steps, in_ticks, is_steps, state
+from .units import plain
 
 LONGEST_DELAY = 255
-
-
-class Signs:
-    """Which weights a projection takes. As in NEST, a weight's sign in the model picks the receptor."""
-
-    def __init__(self, receptor: str | None, conductance_based: bool, safe: bool) -> None:
-        inhibitory = receptor == "inhibitory"
-        # PyNN's inhibitory conductances are positive, and the model file's are negative.
-        self.in_model = -1 if inhibitory and conductance_based else 1
-        self.is_open = receptor is None and not conductance_based  # the weights say what the receptor is
-        self.may_mix = not safe
-        self.allowed = (
-            (1, -1) if self.is_open or not safe else (-1 if inhibitory and not conductance_based else 1,)
-        )
-        self.seen: set[int] = set()
-
-    def check(self, weights: Any) -> None:
-        if not np.all(np.isfinite(weights)):
-            raise errors.ConnectionError("a synapse's weight must be a finite number")
-        signs = {sign for sign in (1, -1) if np.any(sign * weights > 0)}
-        if not signs <= set(self.allowed):
-            raise errors.ConnectionError(
-                "Weights must be positive for conductance-based and/or excitatory synapses"
-                if 1 in self.allowed
-                else "Weights must be negative for current-based, inhibitory synapses"
-            )
-        if len(self.seen | signs) > 1 and not self.may_mix:
-            raise errors.ConnectionError(
-                "Weights must be either all positive or all negative, unless the connector has safe=False"
-            )
-        self.seen |= signs
 
 
 def rounded_delays(delays: Any) -> Any:
@@ -103,6 +73,6 @@ def values_at(array: LazyArray, sources: Indices, targets: Indices) -> Floats:
     order = np.argsort(targets, kind="stable")
     distinct, firsts = np.unique(targets[order], return_index=True)
     for target, rows in zip(distinct.tolist(), np.split(order, firsts[1:])):
-        column = array[sources[rows], target]
+        column = plain(array[sources[rows], target])
         values[rows] = np.ravel(column.toarray() if hasattr(column, "toarray") else column)
     return values

@@ -78,7 +78,7 @@ def translate(
 ) -> tuple[Model, list[Probe]]:
     """The model as it is at 0 ms, which is `first_tick`, and what each of its probes samples.
 
-    They do so every `stride` steps, or by default as sampling_stride() says.
+    They do so every `stride` steps, or by default at their population's sampling_interval.
     """
     first = history.epochs[0]
     model = model_with(
@@ -103,11 +103,12 @@ def translate(
     # Before the currents: a stimulus's draws depend on its index.
     _add_drives(model, history, first_tick)
     _add_steps(model, inputs.steps, first_tick)
-    probes, every = [], in_ticks(stride or sampling_stride())
+    probes = []
     for population in state.all(Population):
+        every = in_ticks(stride or population.recorder.trial.sampling_interval)
         for variable in population.signals():
             for group in _groups_of(population, population.recorder.indices(variable)):
-                model.probe(group, in_model(variable), every=every if every < 1 else None)
+                model.probe(group, in_model(variable), every=every if every != 1 else None)
                 probes.append((population, variable, group.neurons))
     return model, probes
 

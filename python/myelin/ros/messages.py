@@ -9,6 +9,8 @@ import numpy as np
 
 from .table import Table, Vector
 
+_ANGLE_MARGIN = 1e-5
+
 
 class BadMessage(Exception):
     """It is left out, as if it had not come."""
@@ -46,7 +48,7 @@ class Scan(Layout):
         if self._angles is not None and not 0 < np.ptp(self._angles) <= math.tau + 0.01:
             table.fail("angles must be [FIRST, LAST] in radians, which differ by at most a full turn")
         self._reach = table.number("reach", None, 0.001, 10_000) if table.has("reach") else None
-        self._metres = np.full(wanted, np.inf)
+        self._metres = np.full(wanted, np.nan)
 
     def read(self, message: Any) -> Vector:
         # By REP 117, -inf is too near to measure and +inf too far. Many drivers give 0 for a failed ray.
@@ -63,8 +65,12 @@ class Scan(Layout):
         if np.isnan(nearest).all():
             raise BadMessage("none of its rays has a valid range")
         self._metres = np.where(np.isnan(nearest), self._metres, nearest)
+        if (blind := np.isnan(self._metres)).any():
+            raise BadMessage(f"sector {blind.argmax()} has not had a valid range yet")
         if self._reach is None:
-            return np.where(self._metres > message.range_max, message.range_max, self._metres)
+            # Without a range_max, a free sector is as far as the sensor's `max` allows.
+            farthest = np.fmin(message.range_max, np.finfo(float).max)
+            return np.where(self._metres > farthest, farthest, self._metres)
         return np.where(self._metres > message.range_max, 0, np.maximum(1 - self._metres / self._reach, 0))
 
     def _sectors(self, message: Any) -> Any:
@@ -77,7 +83,9 @@ class Scan(Layout):
         first, last = self._angles
         turned = (message.angle_min + rays * message.angle_increment - first) * np.sign(last - first)
         # Angles come in single precision, which must not push a ray on an edge out of its sector.
-        return ((turned + 1e-5) % math.tau / abs(last - first) * self.size).astype(int)
+        arc, turned = abs(last - first), (turned + _ANGLE_MARGIN) % math.tau
+        sectors = np.minimum((turned / arc * self.size).astype(int), self.size - 1)
+        return np.where(turned <= arc + 2 * _ANGLE_MARGIN, sectors, self.size)
 
 
 class Joints(CommandLayout):
@@ -97,12 +105,17 @@ class Joints(CommandLayout):
         places = [place for place, joint in enumerate(message.name) if joint in self._columns]
         columns = [self._columns[message.name[place]] for place in places]
         if places:
-            self._state[:, columns] = [self._field(message, field)[places] for field in self._fields]
+            values = np.array([self._field(message, field)[places] for field in self._fields])
+            self._check_finite(values, [message.name[place] for place in places])
+            self._state[:, columns] = values
             self._heard[columns] = time.monotonic()
-        if not (known := np.isfinite(self._state)).all():
-            row, column = np.argwhere(~known)[0]
-            raise BadMessage(f'joint "{self._joints[column]}" has no finite {self._fields[row]} yet')
+        self._check_finite(self._state, self._joints)
         return self._state.flatten() if places else None
+
+    def _check_finite(self, values: Vector, joints: list[str]) -> None:
+        if not (known := np.isfinite(values)).all():
+            row, column = np.argwhere(~known)[0]
+            raise BadMessage(f'joint "{joints[column]}" has no finite {self._fields[row]}')
 
     def age_s(self) -> float:
         return time.monotonic() - float(self._heard.min())

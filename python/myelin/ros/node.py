@@ -17,12 +17,12 @@ from rclpy.duration import Duration
 from rclpy.exceptions import InvalidTopicNameException
 from rclpy.executors import SingleThreadedExecutor
 from rclpy.node import Node
-from rclpy.qos import DurabilityPolicy, QoSProfile, ReliabilityPolicy
+from rclpy.qos import DurabilityPolicy, LivelinessPolicy, QoSProfile, ReliabilityPolicy
 from rclpy.serialization import serialize_message
 from std_msgs.msg import String
 
 from .._core import InputError, RunError
-from ..connection import Connection
+from ..connection import Connection, has_heard
 from .messages import BadMessage
 from .table import Vector
 from .topics import ActuatorTopic, Qos, SensorTopic
@@ -30,15 +30,28 @@ from .topics import ActuatorTopic, Qos, SensorTopic
 _WATCH_PERIOD_S = 0.01
 _AWAKE_S = 0.002  # before a command is due, since an idle core may take a millisecond to wake
 _LOOK_PERIOD_TICKS = 5  # at an actuator that is published less often
+_ENDING_TICKS = 5000  # for the last ones to be saved
 _COMPLAINT_PERIOD_S = 5.0
 _LAST_WORDS = 5  # a subscriber that is not reliable may miss some
 
 
-def _profile(qos: Qos) -> Any:
+def _profile(qos: Qos, **more: Any) -> Any:
     return QoSProfile(
         depth=qos.depth,
         reliability=ReliabilityPolicy[qos.reliability.upper()],
         durability=DurabilityPolicy[qos.durability.upper()],
+        **more,
+    )
+
+
+def _command_profile(spec: ActuatorTopic) -> Any:
+    """A subscriber that watches for missing commands matches only a publisher that promises them."""
+    period_s = spec.period_ticks / 1000
+    return _profile(
+        spec.qos,
+        deadline=Duration(seconds=period_s),
+        liveliness=LivelinessPolicy.MANUAL_BY_TOPIC,
+        liveliness_lease_duration=Duration(seconds=max(spec.timeout_s, 2 * period_s)),
     )
 
 
@@ -50,6 +63,7 @@ def _message_class(name: str) -> Any:
 class _Subscriber:
     def __init__(self, node: Node, run: Connection, spec: SensorTopic) -> None:
         self.spec = spec
+        self.messages = 0
         self._run = run
         self._log = node.get_logger()
         self._heard = -math.inf
@@ -72,10 +86,12 @@ class _Subscriber:
             self._run.offer(self.spec.name, self.spec.quiet_sample)
 
     def _receive(self, message: Any) -> None:
+        self.messages += 1
         try:
-            if (sample := self.spec.sample(message)) is not None:
+            sample = self.spec.sample(message)
+            if sample is not None and (age_s := self.spec.layout.age_s()) <= self.spec.usable_s:
                 self._run.offer(self.spec.name, sample)
-                self._heard = time.monotonic() - self.spec.layout.age_s()
+                self._heard = time.monotonic() - age_s
                 self._owes_quiet_sample = True
         except (BadMessage, InputError) as cause:
             if time.monotonic() - self._complained >= _COMPLAINT_PERIOD_S:
@@ -90,7 +106,7 @@ class _Publisher:
         self._actuator = run.actuator(spec.name)
         self._clock = node.get_clock()
         kind = _message_class(spec.type)
-        self._publisher = node.create_publisher(kind, spec.topic, _profile(spec.qos))
+        self._publisher = node.create_publisher(kind, spec.topic, _command_profile(spec))
         self._command, self._safe = kind(), kind()  # one for each thread
         self._prepared = b""
         self._due = -math.inf  # when that is, by time.monotonic()
@@ -116,7 +132,8 @@ class _Publisher:
         return True
 
     def prepare_newest(self) -> None:
-        with contextlib.suppress(TimeoutError):
+        # An outage is waited out, however long. The bridge sees for itself if the run has failed.
+        with contextlib.suppress(TimeoutError, RunError):
             self._prepare(*self._actuator.now(timeout=0))
 
     def publish_command(self) -> None:
@@ -184,7 +201,11 @@ class Bridge:
         with ThreadPoolExecutor(1) as thread:
             watching = thread.submit(watch)
             try:
-                while not (interrupted() or watching.done()) and self._follow_clock():
+                while not (interrupted() or watching.done()):
+                    if not has_heard(self._run):
+                        self._take_messages(_WATCH_PERIOD_S)
+                    elif not self._follow_clock():
+                        break
                     for subscriber in self._subscribers:
                         subscriber.fill_silence()
             finally:
@@ -196,9 +217,15 @@ class Bridge:
     def _take_messages(self, seconds: float, awake_s: float = 0) -> None:
         """For that long. It does not sleep in the last `awake_s`."""
         until = time.monotonic() + seconds
-        self._executor.spin_once(0)  # also when it is behind
+        in_round = self._take_message(0)  # also when it is behind
         while (left := until - time.monotonic()) > 0:
-            self._executor.spin_once(max(left - awake_s, 0))
+            # With another timeout rclpy starts again at the first topic, and busy ones would starve the rest.
+            in_round = self._take_message(0 if in_round else max(left - awake_s, 0))
+
+    def _take_message(self, timeout_s: float) -> bool:
+        before = sum(each.messages for each in self._subscribers)
+        self._executor.spin_once(timeout_s)
+        return sum(each.messages for each in self._subscribers) > before
 
     def _clock_tick(self) -> int | None:
         """Unlike the connection's tick(), it goes on while the last ticks are saved."""
@@ -211,8 +238,10 @@ class Bridge:
             return self._await_clock()
         past_end = self._run.tick() + _LOOK_PERIOD_TICKS
         # It looks again, since a halt between those two calls sets tick() back.
-        has_ended = tick > past_end and (self._clock_tick() or 0) > past_end
-        self._clock_state = "ended" if has_ended else "running"
+        if tick <= past_end or (self._clock_tick() or 0) <= past_end:
+            self._clock_state = "running"
+        else:
+            self._clock_state = "ending" if tick < past_end + _ENDING_TICKS else "late"
         if self._turn > tick + 1:  # an outage has set the clock back
             self._turn = tick
         turns = [each.turn_after(self._turn) for each in self._publishers]
@@ -233,7 +262,7 @@ class Bridge:
             if (saved := self._run.saved()) < self._run.end():
                 raise RunError(f"the run failed, or its nodes were lost, at saved tick {saved}")
             return False
-        if self._clock_state == "running":
+        if self._clock_state != "waiting":
             self._clock_state = "halted"
         self._take_messages(_WATCH_PERIOD_S)
         return True
@@ -257,7 +286,9 @@ class Bridge:
             state = self._state()
             for publisher in self._publishers if state != "running" else ():
                 publisher.publish_safe()
-        self._tell(state)
+        # The clock also runs past the end in an outage, so only the nodes can tell that the run is over.
+        if state != "ending":
+            self._tell(state)
 
     def _tell(self, state: str) -> None:
         if state != self._told:

@@ -69,7 +69,7 @@ class _Conversion:
             converted: Vector = np.minimum(
                 np.maximum(self._scale * mixed + self._offset, self._least), self._most
             )
-        if not (np.abs(converted) <= _LARGEST).all():
+        if not (np.isfinite(values).all() and (np.abs(converted) <= _LARGEST).all()):
             raise BadMessage("a value is not finite")
         return converted
 
@@ -97,6 +97,8 @@ class SensorTopic:
             self.stops_robot = table.text("when_quiet", "stop", among=("stop", "hold")) == "stop"
         else:
             self.quiet_sample = table.numbers("when_quiet", sensor.channels)
+        # A sample with a joint older than this would replace the quiet one.
+        self.usable_s = np.inf if self.quiet_sample is None else self.timeout_s
         table.refuse_other_keys()
 
     def sample(self, message: Any) -> Vector | None:

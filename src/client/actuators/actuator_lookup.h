@@ -16,6 +16,9 @@ class ActuatorLookup {
   // As in ActuatorReader.
   std::optional<ActuatorValue> at(Tick tick, Nanos timeout);
   std::optional<ActuatorValue> now(Nanos timeout);
+  // For a caller that waits for that tick's value, under the session's lock. Throws RunError if none will
+  // come.
+  void check_can_come(const ClusterView& cluster, Tick tick);
 
  private:
   // It has a stream of its own, so that looking a value up takes none from a reader.
@@ -27,6 +30,7 @@ class ActuatorLookup {
 
   void aim(Cursor& cursor, Tick tick);
   bool advance(Cursor& cursor, Tick tick);
+  bool earlier_will_do(const ClusterView& cluster, Nanos now, Tick due) const;
 
   std::shared_ptr<Session> session_;
   std::uint32_t actuator_;
@@ -35,8 +39,11 @@ class ActuatorLookup {
   // The session's lock guards the rest.
   Cursor chosen_;
   Cursor present_;
+  std::optional<ActuatorValue> earlier_;  // the last of the stream before that one
   Nanos catching_up_until_ = 0;
-  std::uint64_t clock_ = 0;  // by which now() last went
+  std::uint64_t clock_ = 0;       // by which now() last went
+  std::optional<Tick> stuck_at_;  // where the steps stand, while a caller waits for a tick that fails
+  Nanos stuck_since_ = 0;
 };
 
 }  // namespace myelin

@@ -1,6 +1,7 @@
 #include "client/actuators/actuator_stream.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/errors.h"
 
@@ -33,7 +34,7 @@ ActuatorStream::ActuatorStream(const Setup& setup, const ClusterView& cluster, s
 }
 
 std::optional<ActuatorValue> ActuatorStream::take() {
-  if (values_.empty() && !error_.empty()) throw RunError(error_);
+  if (values_.empty() && !error_.empty()) throw RunError(std::exchange(error_, {}));
   if (values_.empty()) return std::nullopt;
   ActuatorValue value = std::move(values_.front());
   values_.pop_front();
@@ -52,6 +53,7 @@ void ActuatorStream::deliver(std::vector<float> values, Nanos now) {
     value.lateness = *time - progress.start_of(value.tick + 1);
   }
   values_.push_back(std::move(value));
+  error_.clear();
 }
 
 void ActuatorStream::deliver(const ItemRange& piece, Nanos now) {
@@ -77,7 +79,7 @@ void ActuatorStream::deliver(const Frame& frame, Nanos now) {
 
 void ActuatorStream::receive(NodeId node, const Frame& frame, Nanos now) {
   MYELIN_WELL_FORMED(frame.from >= 0 && frame.from <= frame.to && frame.to - frame.from <= kMaxFrameTicks);
-  if (next_ == msg::kFromNow || values_.size() >= capacity_) return;
+  if (next_ == msg::kFromNow || full()) return;
   // Any of a node's threads may send a frame, so one can overtake another. Meanwhile the source counts as
   // silent, and is asked again if the gap stays.
   if (frame.from > next_) {
@@ -98,7 +100,7 @@ void ActuatorStream::receive(NodeId node, const msg::Items& items) {
 void ActuatorStream::fill_from_record(Outbox& out) {
   const Tick saved = cluster_.progress().saved;
   if (filler_) {
-    while (values_.size() < capacity_ && filler_->ready()) deliver(*filler_->take(), out.now);
+    while (!full() && filler_->ready()) deliver(*filler_->take(), out.now);
     if (filler_->finished()) filler_.reset();
   }
   if (next_ >= saved) {
@@ -109,22 +111,22 @@ void ActuatorStream::fill_from_record(Outbox& out) {
   if (filler_) filler_->poll(out);
 }
 
-void ActuatorStream::subscribe(Outbox& out) {
+void ActuatorStream::subscribe(Outbox& out, Tick from) {
   const bool reminds = setup_.options.paced && out.every(kPacketReminder, next_reminder_);
   std::vector<Source> sources;
   for (const Holder& holder : cluster_.placement().holders[part_]) {
     if (!holder.computes) continue;
     const auto known = std::ranges::find(sources_, holder.node, &Source::node);
     Source& source = sources.emplace_back(known == sources_.end() ? Source{holder.node} : *known);
-    if (out.every(kActuatorSilence, source.renew)) out.send(source.node, msg::Subscribe{{{feed_, next_}}});
+    if (out.every(kActuatorSilence, source.renew)) out.send(source.node, msg::Subscribe{{{feed_, from}}});
     if (reminds) out.host.send_ahead(source.node, {});
   }
   sources_ = std::move(sources);
 }
 
-void ActuatorStream::poll(Outbox& out) {
+void ActuatorStream::poll(Outbox& out, Tick wanted_by_any) {
   if (advanced_ == kNever) advanced_ = out.now;
-  if (!cluster_.known() || !error_.empty()) return;
+  if (!cluster_.known()) return;
   // Settled here, not by the holders, so that it is the moment of asking that counts.
   if (next_ == msg::kFromNow) {
     next_ = cluster_.time(advanced_) ? cluster_.tick(advanced_) : cluster_.progress().saved;
@@ -134,7 +136,7 @@ void ActuatorStream::poll(Outbox& out) {
   } catch (const RunError& error) {
     error_ = error.what();
   }
-  if (!cluster_.ended() && values_.size() < capacity_) subscribe(out);
+  if (!cluster_.ended() && !full()) subscribe(out, std::min(next_, wanted_by_any));
 }
 
 void ActuatorStream::cancel(Outbox& out) {

@@ -21,11 +21,16 @@ class ActuatorStream {
   std::optional<ActuatorValue> take();
   bool ready() const { return !values_.empty() || !error_.empty(); }
   bool finished() const;
+  // It takes nothing in until its reader goes on.
+  bool full() const { return values_.size() >= capacity_; }
+  // The first tick that it needs from the nodes, or kNoEnd.
+  Tick wanted() const { return next_ == msg::kFromNow || full() ? kNoEnd : next_; }
 
   FeedId feed() const { return feed_; }
   void receive(NodeId node, const Frame& frame, Nanos now);
   void receive(NodeId node, const msg::Items& items);
-  void poll(Outbox& out);
+  // A node keeps one place for all of a client's streams of an actuator, so each asks for what any wants.
+  void poll(Outbox& out, Tick wanted_by_any);
   void cancel(Outbox& out);
   void search_afresh() { filler_.reset(); }
 
@@ -39,7 +44,7 @@ class ActuatorStream {
   void deliver(const Frame& frame, Nanos now);
   void deliver(const ItemRange& piece, Nanos now);
   void fill_from_record(Outbox& out);
-  void subscribe(Outbox& out);
+  void subscribe(Outbox& out, Tick from);
 
   const Setup& setup_;
   const ClusterView& cluster_;

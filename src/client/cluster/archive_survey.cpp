@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "archive/admission.h"
 #include "client/cluster/cluster_file.h"
 #include "client/folder/stalled_disks.h"
 #include "platform/posix/interruption.h"
@@ -116,6 +117,23 @@ std::vector<archive::Disk> ArchiveSurvey::disks(RunId run, bool afresh) {
                      contact.catalog->draining});
   }
   return disks;
+}
+
+void ArchiveSurvey::pass_over_missed_end(RunId run) {
+  if (!is_live(run)) return;
+  std::vector<archive::Disk> others = disks(run, true);
+  const auto in_it = [&](const Contact& contact) { return contact.catalog->open.is_live(run); };
+  const auto led = [&](const Contact& contact) { return in_it(contact) && contact.catalog->open.led; };
+  std::vector<std::string> unheard = names_where(in_it);
+  if (unheard.size() > 1 && !names_where(led).empty()) return;
+  std::erase_if(
+      others, [&](const archive::Disk& disk) { return std::ranges::count(unheard, disk.machine.name) > 0; });
+  std::ranges::copy(silent(), std::back_inserter(unheard));
+  const Quorum quorum = archive::quorum_of(others, unheard);
+  if (!quorum.shown || quorum.intact < 2 || !quorum.newest.state->over_at_end) return;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (contacts_[node].catalog && in_it(contacts_[node])) disconnected(node);
+  }
 }
 
 std::size_t ArchiveSurvey::erase(RunId run) {

@@ -24,6 +24,9 @@ class ArchiveSurvey : Actor {
   bool knows_deleted(RunId run) const;
   // As the nodes last saw them, unless `afresh`. Of a live run they tell only the size.
   std::vector<archive::Disk> disks(RunId run, bool afresh);
+  // Nodes that take the run for live count as silent from now on, if the others show that they missed its
+  // end.
+  void pass_over_missed_end(RunId run);
   // Gives the number of machines that now know the run to be deleted, and will tell the others.
   std::size_t erase(RunId run);
   std::size_t machines_answering() const;

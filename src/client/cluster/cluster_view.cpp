@@ -57,6 +57,13 @@ void forget_unknown_nodes(msg::Status& status, std::size_t known) {
     status.placement.reset();
 }
 
+std::string on_one_disk(const Quorum& found) {
+  return fmt::format(
+      "only {} has the input log's last entries, and they cannot be copied now; `myelin stop` or `resume` "
+      "keeps them, once a second member's data can be written",
+      found.newest.node);
+}
+
 // Former members fill the seats of unknown nodes.
 std::vector<NodeId> filled_up(std::vector<NodeId> members, std::span<const NodeId> former) {
   for (const NodeId node : former) {
@@ -82,8 +89,9 @@ void ClusterView::meet(const msg::Roster& roster, Host& host) {
     if (std::ranges::count(specs_, node.name, &NodeSpec::name) > 0 ||
         !host.add_peer({node.host, node.port, node.name}))
       continue;
-    // One that joined before this client began, and that the cluster file lacks, has left again.
-    specs_.emplace_back(node).retired = !known_;
+    // One that joined before this client began, and that the cluster file lacks, may have left again.
+    NodeSpec& met = specs_.emplace_back(node);
+    met.retired = met.unlisted = !known_;
     nodes_.emplace_back();
     replicas_.emplace_back();
   }
@@ -99,6 +107,21 @@ const Setup& ClusterView::setup_with_all_nodes() const {
   return *with_all_nodes_;
 }
 
+NodeId ClusterView::in_run(NodeId node) const {
+  if (!roster_) return node;
+  const Renumbering to_view(roster_->nodes, specs_);
+  for (NodeId number = 0; number < roster_->nodes.size(); ++number) {
+    NodeId here = number;
+    to_view.apply(here);
+    if (here == node) return number;
+  }
+  return node;
+}
+
+bool ClusterView::is_retired(const std::string& name) const {
+  return !in_service_.empty() && !in_service_.contains(name);
+}
+
 Quorum ClusterView::quorum() const { return quorum_without({}); }
 
 Quorum ClusterView::quorum_without(std::span<const std::string> gone) const {
@@ -106,17 +129,24 @@ Quorum ClusterView::quorum_without(std::span<const std::string> gone) const {
   for (NodeId node = 0; node < replicas_.size(); ++node) {
     const NodeSpec& spec = specs_[node];
     if (std::ranges::count(gone, spec.name) > 0) continue;
-    if (!spec.retired || !replicas_[node].silent()) listed.push_back({spec.name, &replicas_[node]});
+    const bool given_up = spec.unlisted ? is_retired(spec.name) : spec.retired;
+    if (!given_up || !replicas_[node].silent()) listed.push_back({spec.name, &replicas_[node]});
+  }
+  static const ReplicaState unasked;
+  for (const NodeSpec& spec : roster_ ? std::span(roster_->nodes) : std::span<const NodeSpec>()) {
+    if (std::ranges::count(specs_, spec.name, &NodeSpec::name) == 0 && !is_retired(spec.name) &&
+        std::ranges::count(gone, spec.name) == 0)
+      listed.push_back({spec.name, &unasked});
   }
   return find_quorum(listed, folder_);
 }
 
 // The next leader makes it, unless the members have left the run for good or cannot write.
 bool ClusterView::awaits_second_copy(const Quorum& found) const {
-  if (!found.lone_entries) return false;
+  if (!found.lone_entries || !found.newest.state->had_a_leader()) return false;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     const auto& status = nodes_[node].status;
-    if (!status || std::ranges::count(found.members, setup_.nodes[node].name) == 0) continue;
+    if (!status || std::ranges::count(found.members, specs_[node].name) == 0) continue;
     if (status->role == Role::kArchive && !status->awaits_order) return false;
     if (!status->trouble.empty() && status->trouble != msg::kHearsNoLeader) return false;
   }
@@ -128,6 +158,8 @@ std::string ClusterView::reason_to_doubt() const {
   const Quorum found = quorum();
   if (!found.doubt.empty()) return found.doubt;
   if (found.entries > progress_.entries) return "a node once knew more of the input log than can be read now";
+  if (leader_ == kNoNode && found.withheld() && found.newest.state->saved_at_end > progress_.saved)
+    return on_one_disk(found);
   if (stored_ || leader_ != kNoNode) return {};
   if (found.readable <= progress_.entries && !awaits_second_copy(found)) return {};
   return fmt::format("the last entries on {} may have been committed, and it has not given them",
@@ -140,9 +172,29 @@ std::string ClusterView::doubt(std::string_view stop_line) const {
   const Quorum found = quorum();
   if (found.doubt.empty() || found.needed.empty()) return text;
   const std::vector<std::string> needed(found.needed.begin(), found.needed.end());
+  const auto is_unlisted = [&](const std::string& name) {
+    const auto spec = std::ranges::find(specs_, name, &NodeSpec::name);
+    return spec == specs_.end() || spec->unlisted;
+  };
+  if (std::ranges::all_of(needed, is_unlisted)) {
+    return text +
+           "; the cluster file lacks nodes that the others have not retired. Use the present file, or if "
+           "this is it, give it to `myelin cluster up`";
+  }
   // Only a stop gives up more than one disk, or ticks that are known to have been saved.
   if (stop_line.empty() && !quorum_without(needed).doubt.empty()) stop_line = "myelin stop RUN";
   return text + "; " + how_to_give_up(stop_line, needed);
+}
+
+std::string ClusterView::doubt_of_inputs(Tick to) const {
+  const Quorum found = quorum();
+  const std::vector<Tick>& sealed = progress_.sealed;
+  if (leader_ != kNoNode || progress_.over() || !found.withheld() || sealed.empty() ||
+      to <= std::ranges::min(sealed) ||
+      found.newest.state->sealed_at_end <= std::reduce(sealed.begin(), sealed.end()))
+    return {};
+  return fmt::format("cannot tell whether the run accepted more than the inputs before tick {}: {}",
+                     std::ranges::min(sealed), on_one_disk(found));
 }
 
 // No leader is there to commit them, so this reader takes them as the next leader will.
@@ -188,8 +240,9 @@ Tick ClusterView::tick(Nanos local) const {
   if (const auto now = time(local)) {
     return std::min(std::max((*now - progress_.origin) / kTickLength, progress_.hold), progress_.end);
   }
-  if (ended() || progress_.sealed.empty()) return progress_.saved;
-  return std::min(std::max(progress_.saved, std::ranges::min(progress_.sealed)), progress_.end);
+  if (ended()) return progress_.saved;
+  const Tick sealed = progress_.sealed.empty() ? 0 : std::ranges::min(progress_.sealed);
+  return std::max({progress_.saved, std::min(sealed, progress_.end), inherited_ticks()});
 }
 
 void ClusterView::survey(bool on) {
@@ -199,7 +252,7 @@ void ClusterView::survey(bool on) {
 
 void ClusterView::turn_to_disks(const Progress& progress, const Placement& placement,
                                 std::vector<NodeId> members, std::vector<ReplicaState> replicas) {
-  const bool heard_the_end = ended();
+  const bool heard_the_end = certain_ && progress_.over();
   // Disks that lack a tick which was once saved must cause an error, not a shorter record.
   const Tick saved = std::max(progress_.saved, progress.saved);
   progress_ = progress;
@@ -265,8 +318,15 @@ void ClusterView::follow_leader(NodeId node, const msg::Status& status) {
 // Entries of different generations do not compare.
 void ClusterView::follow_generation() {
   const std::uint32_t generation = quorum().generation;
-  if (std::exchange(generation_, generation) == generation) return;
+  if (generation_ == generation) return;
+  // For a moment, only a node that has missed a founding may have answered.
+  if (generation_ >= earlier_generation_) {
+    earlier_saved_ = std::max(progress_.saved, inherited_ticks());
+    earlier_generation_ = generation_;
+  }
+  generation_ = generation;
   certain_ = false;
+  clock_ = {};  // the log names it again as it is read, but it has stopped
   progress_ = initial_progress(setup_);
   for (const NodeView& node : nodes_) {
     if (node.status && node.status->role != Role::kStranger) follow_progress(*node.status);
@@ -294,6 +354,9 @@ void ClusterView::receive(NodeId node, msg::Status status, Nanos now) {
   if (roster || is_later(status, setup_)) forget_unknown_nodes(status, nodes_.size());
   if (status.role != Role::kStranger) check(status);
   replicas_[node] = status.replica;
+  for (const NodeSpec& other : std::exchange(status.cluster, {})) {
+    if (!specs_[node].retired) in_service_.insert(other.name);
+  }
   if (status.role != Role::kStranger) {
     first_contact_ = std::min(first_contact_, now);
     last_contact_ = now;
@@ -313,7 +376,12 @@ void ClusterView::receive(NodeId node, msg::Status status, Nanos now) {
   }
   follow_leader(node, status);
   const bool of_this_clock = progress_.clock != 0 && status.reading.clock == progress_.clock;
-  if (of_this_clock && (node == leader_ || !clock_.knows(progress_.clock))) {
+  // A follower's estimate must do for a client that is cut from the leader. One that lags has just woken.
+  constexpr Nanos kMostLag = 20 * kMillisecond;
+  const bool relays = leader_ == kNoNode && status.replica.voting && status.leader < nodes_.size() &&
+                      now > nodes_[status.leader].answered + kWaitForLeader &&
+                      status.reading.time > clock_.time(status.request_sent) - kMostLag;
+  if (of_this_clock && (node == leader_ || relays || !clock_.knows(progress_.clock))) {
     clock_.observe(status.reading, status.request_sent, now);
   }
   nodes_[node].status = std::move(status);
@@ -337,14 +405,16 @@ void ClusterView::disconnected(NodeId node) {
 }
 
 msg::StatusRequest ClusterView::request(Outbox& out, bool with_health) const {
-  return {out.host.now(),
-          placement_.version,
-          with_health,
-          false,
-          roster_ ? roster_->generation : setup_.generation,
-          wants_notes_ ? notes_to_ : INT64_MAX,
-          0,
-          roster_ ? static_cast<NodeId>(roster_->nodes.size()) : setup_.own_nodes()};
+  return {
+      out.host.now(),
+      placement_.version,
+      with_health,
+      false,
+      roster_ ? roster_->generation : setup_.generation,
+      wants_notes_ ? notes_to_ : INT64_MAX,
+      0,
+      roster_ ? static_cast<NodeId>(roster_->nodes.size()) : setup_.own_nodes(),
+      (!certain_ || in_service_.empty()) && (roster_ || std::ranges::any_of(specs_, &NodeSpec::unlisted))};
 }
 
 void ClusterView::ask(std::span<const NodeId> nodes, Outbox& out) const {
@@ -392,6 +462,12 @@ bool ClusterView::current_as_of(Nanos local) const {
     return answered(nodes_[leader_]) && (waited || std::ranges::all_of(members_, settled));
   }
   return std::ranges::any_of(nodes_, answered) && std::ranges::all_of(members_, settled);
+}
+
+bool ClusterView::answered_since(Nanos local) const {
+  return std::ranges::any_of(nodes_, [&](const NodeView& node) {
+    return node.status && node.status->role != Role::kStranger && node.status->request_sent >= local;
+  });
 }
 
 bool ClusterView::surveyed() const {

@@ -2,11 +2,12 @@
 // leader is silent.
 #pragma once
 
+#include <set>
 #include <utility>
 
+#include "client/cluster/steady_clock.h"
 #include "client/outbox.h"
 #include "control/founding/quorum.h"
-#include "protocol/run_clock.h"
 
 namespace myelin {
 
@@ -47,12 +48,16 @@ class ClusterView {
   // Says why it is not certain, and what to do. One who cannot do without a node gives the line that stops
   // the run.
   std::string doubt(std::string_view stop_line = {}) const;
+  // Why the inputs for the ticks before `to` may be more than a certain view has; empty if they cannot.
+  std::string doubt_of_inputs(Tick to) const;
   // Without a leader, the entries that count on that node though they are past its commit mark; or 0.
   std::int64_t adopted_on(NodeId node) const { return leader_ == kNoNode && node == adopter_ ? adopted_ : 0; }
   // What the nodes have said of the input log, as far as this view has heard. It does not outlive a poll.
   Quorum quorum() const;
   // The run's nodes, if they are later than the setup's. It may number them otherwise than this view.
   const std::optional<msg::Roster>& later_roster() const { return roster_; }
+  // That node's number in a message to the run.
+  NodeId in_run(NodeId node) const;
   std::uint32_t generation() const { return generation_; }
   // These only move forward, short of a founding that gives ticks up.
   const Progress& progress() const { return progress_; }
@@ -87,6 +92,9 @@ class ClusterView {
   Nanos round_trip() const { return clock_.round_trip(); }  // to the leader, at best
   // The tick that this clock is in. Without one, as in an unpaced run, the next tick to be sealed or saved.
   Tick tick(Nanos local) const;
+  // What earlier generations had saved and this one keeps. The progress has less while new members read
+  // their log.
+  Tick inherited_ticks() const { return std::min(earlier_saved_, kept_of(earlier_generation_).saved); }
 
   // Keeps asking every node, and the leader for everyone's health.
   void survey(bool on);
@@ -106,6 +114,8 @@ class ClusterView {
   void look_at_health(std::vector<NodeId> doubted) { doubted_ = std::move(doubted); }
   // The progress has all that the run had saved, and any end that it had come to, at that local time.
   bool current_as_of(Nanos local) const;
+  // Some node that has the run has answered a request of that local time, or a later one.
+  bool answered_since(Nanos local) const;
   void ask(std::span<const NodeId> nodes, Outbox& out) const;
   void recall(const RunHints& folder) { folder_ = folder; }
   void turn_to_disks(const Progress& progress, const Placement& placement, std::vector<NodeId> members,
@@ -123,6 +133,7 @@ class ClusterView {
   void check(const msg::Status& status) const;
   Founding kept_of(std::uint32_t generation) const;
   Quorum quorum_without(std::span<const std::string> gone) const;
+  bool is_retired(const std::string& name) const;
   bool awaits_second_copy(const Quorum& found) const;
   std::string reason_to_doubt() const;
   void adopt_last_entries(Outbox& out);
@@ -144,10 +155,13 @@ class ClusterView {
   std::vector<NodeView> nodes_;
   std::vector<ReplicaState> replicas_;  // by node
   RunHints folder_;
-  std::uint32_t generation_;  // of the progress
+  std::set<std::string> in_service_;  // as any node has it; empty until one has told
+  std::uint32_t generation_;          // of the progress
   bool generations_differ_ = false;
+  std::uint32_t earlier_generation_ = 0;
+  Tick earlier_saved_ = 0;
   std::optional<msg::Roster> roster_;
-  RunClock clock_;
+  SteadyClock clock_;
   NodeId leader_ = kNoNode;
   NodeId adopter_ = kNoNode;
   std::int64_t adopted_ = 0;

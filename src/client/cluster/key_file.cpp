@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/errors.h"
+#include "base/printable.h"
 #include "platform/posix/posix_files.h"
 
 namespace myelin {
@@ -24,8 +25,8 @@ Bytes read_key(const std::filesystem::path& file) {
   Bytes key(kMostKeyBytes + 1);
   stream.read(reinterpret_cast<char*>(key.data()), std::ssize(key));
   if (!stream && !stream.eof()) {
-    throw InputError(
-        fmt::format("cannot read the key {}: {}", file.string(), std::generic_category().message(errno)));
+    throw InputError(fmt::format("cannot read the key {}: {}", printable(file.string()),
+                                 std::generic_category().message(errno)));
   }
   key.resize(stream.gcount());
   const bool too_long = key.size() > kMostKeyBytes;

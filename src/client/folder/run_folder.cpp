@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "client/cluster/key_file.h"
 #include "client/cluster/present_cluster.h"
+#include "client/folder/folder_json.h"
 #include "client/folder/node_data.h"
 #include "client/reports/figures.h"
 #include "platform/posix/posix_files.h"
@@ -181,6 +182,7 @@ RunFolder RunFolder::without(const std::vector<std::string>& names) const {
     const auto node = std::ranges::find(setup->nodes, name, &NodeSpec::name);
     if (node == setup->nodes.end()) throw InputError("the run's cluster has no node " + name);
     node->retired = true;
+    node->unlisted = false;
   }
   RunFolder folder = *this;
   folder.setup_ = setup;
@@ -204,8 +206,24 @@ void RunFolder::adopt(const msg::Roster& roster) {
   roster.put_into(setup);
   write_setups(path_, setup);
   KeptOff kept_off = kept_off_;
+  const std::vector<NodeSpec> met = met_;
   *this = open(path_);
+  meet(met);
   keep_off(std::move(kept_off));
+}
+
+void RunFolder::meet(const std::vector<NodeSpec>& nodes) {
+  if (nodes.empty()) return;
+  met_.insert(met_.end(), nodes.begin(), nodes.end());
+  const auto setup = std::make_shared<Setup>(*setup_);
+  setup->stored_nodes = setup_->roster();
+  take_in(setup->nodes, nodes);
+  setup_ = setup;
+}
+
+void RunFolder::set_back_to(const Setup& setup) {
+  write_setups(path_, setup);
+  *this = open(path_);
 }
 
 void RunFolder::keep_off(KeptOff nodes) {
@@ -222,7 +240,7 @@ void RunFolder::keep_off(KeptOff nodes) {
 void RunFolder::reread_manifest() {
   const std::string file = (path_ / run_file::kManifest).string();
   try {
-    const Json json = Json::parse(open_files(path_)->read(run_file::kManifest));
+    const Json json = read_folder_json(file);
     if (json.at("format") != kFormatVersion) {
       throw RunError(fmt::format("{} has format {}, and this release reads format {}", file,
                                  json.at("format").dump(), kFormatVersion));

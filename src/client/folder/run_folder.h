@@ -82,6 +82,8 @@ class RunFolder {
   RunFolder without(const std::vector<std::string>& names) const;
   // With those as the run's own nodes.
   RunFolder with(const msg::Roster& roster) const;
+  // Nodes of the run that the cluster file lacks, as other nodes have told of them.
+  void meet(const std::vector<NodeSpec>& nodes);
   // For a resume. Those that are drained count as retired, and none of the `others` is taken in.
   struct KeptOff {
     std::vector<std::string> drained;
@@ -90,6 +92,8 @@ class RunFolder {
   void keep_off(KeptOff nodes);
   // Stores the nodes that the run has now, if they are later than the folder's, and opens the folder again.
   void adopt(const msg::Roster& roster);
+  // Stores an earlier generation, to which the nodes have been taken back.
+  void set_back_to(const Setup& setup);
 
   // Whether writing that file would harm the run.
   bool owns(const std::filesystem::path& file) const;
@@ -109,6 +113,7 @@ class RunFolder {
   std::shared_ptr<const Setup> setup_;
   RunManifest manifest_;
   KeptOff kept_off_;
+  std::vector<NodeSpec> met_;
 };
 
 }  // namespace myelin

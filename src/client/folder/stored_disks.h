@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/folder/run_folder.h"
+#include "control/founding/quorum.h"
 #include "control/stored_run.h"
 #include "store/node_files.h"
 
@@ -20,8 +21,11 @@ class StoredDisks {
   std::optional<std::size_t> disk_of(NodeId node) const { return disk_of_[node]; }
   Files& files(std::size_t disk) const { return *files_[disk]; }
   std::vector<ReplicaState> replicas() const;  // by node
+  // A disk could not be read, or the disks do not show how far the run has saved.
+  bool leave_doubt(const RunFolder& folder) const;
 
  private:
+  void check_one_history(const RunFolder& folder, std::vector<ReplicaState> logs, const Quorum& quorum);
   // To a second member's disk, with its last entries committed. False if none can be written.
   bool copy_log(const RunFolder& folder, NodeId source, const ReplicaState& log);
 

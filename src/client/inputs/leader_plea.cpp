@@ -21,7 +21,7 @@ void LeaderPlea::poll(const ClusterView& cluster, Outbox& out) {
     const NodeView& view = cluster.nodes()[member];
     if (!view.reachable || !view.status || view.status->leader == kNoNode) continue;
     if (!is_out_of_reach(cluster, view.status->leader, out.now)) continue;
-    out.send(member, msg::HandOver{view.status->leader});
+    out.send(member, msg::HandOver{cluster.in_run(view.status->leader)});
     next_ = out.now + kPleaGap;
   }
 }

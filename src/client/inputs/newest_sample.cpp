@@ -12,21 +12,29 @@ constexpr std::size_t kMostOffersUnanswered = 10'000;  // bounds memory while th
 }  // namespace
 
 void NewestSample::replace(std::vector<float> values, Client& client, Nanos now) {
-  send_if_due(client, now);  // the session's thread may not have woken yet
+  // The session's thread may not have woken yet. A later clock is left to it, since it drops the old offers.
+  if (clock_ == 0) follow_clock(client, now);
+  send_if_due(client, now);
   values_ = std::move(values);
   ++version_;
   refusals_ = 0;
   refused_ = false;
   unaccepted_since_ = std::min(unaccepted_since_, now);
   waiting_since_ = std::min(waiting_since_, now);
+  if (waiting_since_ == now && client.cluster().time(now)) waiting_in_ = client.cluster().tick(now);
+}
+
+// After an outage the run does its last ticks again, and must not get what the robot saw meanwhile.
+void NewestSample::follow_clock(Client& client, Nanos now) {
+  const std::uint64_t clock = client.cluster().progress().clock;
+  if (std::exchange(clock_, clock) == clock) return;
+  client.sensor(sensor_).keep_to_present_clock(now);
+  last_sent_ = -1;
+  waiting_in_.reset();
 }
 
 Nanos NewestSample::poll(Client& client, Nanos now) {
-  // After an outage the run does its last ticks again, and must not get what the robot saw meanwhile.
-  if (const std::uint64_t clock = client.cluster().progress().clock; std::exchange(clock_, clock) != clock) {
-    client.sensor(sensor_).keep_to_present_clock(now);
-    last_sent_ = -1;
-  }
+  follow_clock(client, now);
   const bool again = std::exchange(refused_, false);
   if (client.cluster().ended()) {
     if (std::exchange(waiting_since_, kNever) != kNever) done_(std::nullopt);
@@ -49,11 +57,13 @@ Nanos NewestSample::send_if_due(Client& client, Nanos now) {
   if (waiting_since_ == kNever || !time || progress.clock != clock_) return kNever;
   if (client.sensor(sensor_).unanswered() >= kMostOffersUnanswered) return kNever;
   const Tick tick = tick_for(cluster, now);
-  if (cluster.tick(now) == cluster.tick(waiting_since_) || tick <= last_sent_ || tick >= progress.end) {
+  if (!waiting_in_) waiting_in_ = cluster.tick(waiting_since_);
+  if (cluster.tick(now) == *waiting_in_ || tick <= last_sent_ || tick >= progress.end) {
     const Nanos wait = progress.start_of(cluster.tick(now) + 1) - *time;
     return wait > 0 ? now + wait : kNever;  // no tick follows the last
   }
   waiting_since_ = kNever;
+  waiting_in_.reset();
   last_sent_ = tick;
   // A value that holds is still true after it was late, and the next may be long in coming.
   const bool holds = cluster.setup().model.sensors[sensor_].holds();

@@ -17,8 +17,11 @@ class NewestSample {
   bool waiting() const { return waiting_since_ != kNever || refused_; }
   // As in Connection.
   Nanos unaccepted_for(Nanos now) const { return now - std::min(now, unaccepted_since_); }
+  // For the offers of an earlier connection.
+  void set_unaccepted_since(Nanos since) { unaccepted_since_ = since; }
 
  private:
+  void follow_clock(Client& client, Nanos now);
   Nanos send_if_due(Client& client, Nanos now);
   Tick tick_for(const ClusterView& cluster, Nanos now) const;
 
@@ -29,6 +32,7 @@ class NewestSample {
   std::int64_t refusals_ = 0;  // likewise
   bool refused_ = false;       // since the last poll
   Nanos waiting_since_ = kNever;
+  std::optional<Tick> waiting_in_;  // the tick of that moment, as the clock first showed it
   Nanos unaccepted_since_ = kNever;
   std::uint64_t clock_ = 0;
   Tick last_sent_ = -1;  // under that clock

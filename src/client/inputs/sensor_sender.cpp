@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "client/cluster/unheard_leader.h"
+#include "protocol/start_notice.h"
+
 namespace myelin {
 namespace {
 
@@ -12,6 +15,8 @@ constexpr Nanos kResendPeriod = 25 * kMillisecond;
 // It is the oldest that the run needs.
 constexpr std::size_t kResendBytes = std::size_t{32} << 10;
 constexpr std::size_t kMessageBytes = std::size_t{256} << 10;
+// A node refuses more values. An offer has about ten, and interventions may ride along.
+constexpr std::size_t kMessageOffers = kMaxClientValues / 32;
 // A connection with much more is closed. Early samples leave room, so that those that are due wait little.
 constexpr std::size_t kMostBacklog = std::size_t{32} << 20;
 constexpr std::size_t kMostEarlyBacklog = std::size_t{1} << 20;
@@ -44,21 +49,67 @@ void SensorSender::offer(msg::Offer offer, Done done, bool replayed) {
 void SensorSender::offer_at_once(msg::Offer fresh, Done done, const Outbox& out) {
   const Id id{fresh.sample.tick, calls_};
   offer(std::move(fresh), std::move(done));
-  msg::Offer& kept = pending_.at(id).offer;
+  const msg::Offer& kept = pending_.at(id).offer;
   // Interventions must keep their order.
   if (intervenes_ || clock_ != cluster_.progress().clock || id.first >= first_early(out.now) ||
       bytes_on_wire(kept) > kMostBytesSentAhead || follows_another(id))
     return;
-  note_departure(kept, out.now);
+  note_departure(pending_.at(id), out.now);
   offered_under_ = clock_;
-  out.send_ahead(cluster_.members(), msg::Offers{.sensor = sensor_, .offers = {kept}, .clock = clock_});
+  out.send_ahead(
+      cluster_.members(),
+      msg::Offers{.sensor = sensor_, .offers = {kept}, .clock = clock_, .unreached = unreached(out.now)});
 }
 
-void SensorSender::note_departure(msg::Offer& offer, Nanos now) const {
+// The other members then pass an offer on as it comes. A short delay leaves them no time to bear witness.
+NodeId SensorSender::unreached(Nanos now) const {
+  const NodeId leader = paced_ ? silent_leader(cluster_, now) : kNoNode;
+  return leader == kNoNode ? leader : cluster_.in_run(leader);
+}
+
+void SensorSender::offer_overdue(msg::Offer stale, Done done, Nanos now) {
+  const Id id{stale.sample.tick, calls_};
+  offer(std::move(stale), std::move(done));
+  note_departure(pending_.at(id), now);
+}
+
+void SensorSender::note_departure(Pending& pending, Nanos now) const {
+  msg::Offer& offer = pending.offer;
   const std::optional<Nanos> time = cluster_.time(now);
-  if (!time || intervenes_ || offer.departure) return;
-  offer.departure = {trace_time(*time - cluster_.progress().start_of(offer.sample.tick)),
-                     trace_time(cluster_.round_trip() / 2)};
+  if (!time || offer.departure) return;
+  const Nanos left = *time - cluster_.progress().start_of(offer.sample.tick);
+  if (offer.kind == Kind::kSample && !pending.replayed && pending.late_under == 0 &&
+      left > cluster_.setup().model.sensors[sensor_].deadline * kTickLength) {
+    pending.late_under = cluster_.progress().clock;
+    pending.found_late = now;
+  }
+  if (!intervenes_) offer.departure = {trace_time(left), trace_time(cluster_.round_trip() / 2)};
+}
+
+bool SensorSender::was_late_by_earlier_clock(const Pending& pending) const {
+  return pending.offer.kind == Kind::kSample && pending.late_under != 0 &&
+         pending.late_under != cluster_.progress().clock;
+}
+
+// The new clock would find it early. But if that had started, the old one ran on only in this client.
+void SensorSender::judge_again(Pending& pending) const {
+  const Progress& progress = cluster_.progress();
+  const std::optional<Nanos> left = cluster_.time(pending.found_late);
+  if (!left || *left < progress.start_of(progress.hold) - time_before_hold(cluster_.setup().options)) {
+    pending.offer.kind = Kind::kLate;
+    return;
+  }
+  pending.late_under = 0;
+  pending.offer.departure.reset();
+  note_departure(pending, pending.found_late);
+}
+
+// A node may tell of a new clock's start without its time.
+bool SensorSender::awaits_time(Nanos now) const {
+  const Progress& progress = cluster_.progress();
+  return paced_ && progress.clock != clock_ && progress.phase == Phase::kRunning && !cluster_.time(now) &&
+         std::ranges::any_of(pending_,
+                             [&](const auto& each) { return was_late_by_earlier_clock(each.second); });
 }
 
 SensorSender::Done SensorSender::finish(Id id) {
@@ -157,6 +208,9 @@ void SensorSender::follow_members(Nanos now) {
     for (auto& [id, pending] : pending_) pending.copies[index] = 0;
   }
   if (!new_clock || !paced_) return;
+  for (auto& [id, pending] : pending_) {
+    if (was_late_by_earlier_clock(pending)) judge_again(pending);
+  }
   // The first are due in a moment, and resends would bring them one by one.
   const Tick last = horizon(now);
   for (auto next = pending_.lower_bound({cluster_.progress().sealed[sensor_], 0});
@@ -167,7 +221,7 @@ void SensorSender::follow_members(Nanos now) {
 
 void SensorSender::let_out(Id id, Nanos now) {
   Pending& pending = pending_.at(id);
-  if (std::exchange(pending.sent, now) == kNever) note_departure(pending.offer, now);
+  if (std::exchange(pending.sent, now) == kNever) note_departure(pending, now);
   for (Seat& seat : seats_) {
     if (seat.node != kNoNode) seat.queue.insert(id);
     if (id.first >= early_from_) seat.unheld_from = std::min(seat.unheld_from, id);
@@ -223,8 +277,10 @@ void SensorSender::send(std::span<const Id> batch, std::span<const NodeId> membe
   for (auto next = batch.begin(); next != batch.end();) {
     offered_under_ = clock_;
     msg::Offers message{.sensor = sensor_, .replayed = pending_.at(*next).replayed, .clock = clock_};
+    message.unreached = unreached(out.now);
     std::size_t bytes = 0;
-    for (; next != batch.end() && pending_.at(*next).replayed == message.replayed && bytes < kMessageBytes;
+    for (; next != batch.end() && pending_.at(*next).replayed == message.replayed && bytes < kMessageBytes &&
+           message.offers.size() < kMessageOffers;
          ++next)
       bytes += bytes_on_wire(message.offers.emplace_back(pending_.at(*next).offer));
     if (message.offers.back().sample.tick >= first_confirmed(out.now) || (paced_ && bytes >= kResendBytes))
@@ -319,7 +375,8 @@ void SensorSender::resend_early(Outbox& out) {
     if (!awaited || seat.node == kNoNode) continue;
     if (in_doubt && seat.queue.empty()) ask(seat, out);
     if (out.now - seat.awaited_since >= kUnreachedAfter)
-      out.send(cluster_.members(), msg::Offers{.sensor = sensor_, .clock = clock_, .unreached = seat.node});
+      out.send(cluster_.members(),
+               msg::Offers{.sensor = sensor_, .clock = clock_, .unreached = cluster_.in_run(seat.node)});
   }
 }
 
@@ -349,7 +406,7 @@ void SensorSender::poll(Outbox& out, std::optional<Tick> held_from) {
     return;
   }
   // An offer names the clock, so that a refusal holds for all its copies.
-  if (cluster_.progress().clock == 0) return;
+  if (cluster_.progress().clock == 0 || awaits_time(out.now)) return;
   follow_members(out.now);
   release(out, held_from);
   for (Seat& seat : seats_) resend_read(seat, out.now);

@@ -23,6 +23,9 @@ class SensorSender {
   void offer(msg::Offer offer, Done done, bool replayed = false);
   // The same for a live sample of a paced run. If it is small and due soon, packets leave before that poll.
   void offer_at_once(msg::Offer fresh, Done done, const Outbox& out);
+  // The same for one that may be past its deadline. That is noted now, since the clock may be gone by the
+  // poll.
+  void offer_overdue(msg::Offer stale, Done done, Nanos now);
   // From now on, offers that have no answer when a new clock begins get nothing, and are not made again.
   void keep_to_one_clock() { one_clock_ = true; }
   // The same for the clock that the run has now, once a poll has ended the offers of the last.
@@ -51,6 +54,8 @@ class SensorSender {
     Nanos sent = kNever;                   // when it was last let out
     std::array<Nanos, kMembers> copies{};  // by seat: when it last went there, or kHeld
     bool tick_decided = false;             // another sample for its tick is in the log
+    std::uint64_t late_under = 0;          // the clock by which it was past its deadline at once
+    Nanos found_late = 0;                  // when
   };
   // Offers go to a member again only once it has read them, and the last that went again. Copies that queue
   // up behind each other would delay the answers, and so cause ever more. An early sample has no answer until
@@ -73,7 +78,11 @@ class SensorSender {
     return std::ranges::subrange(pending_.lower_bound({tick, 0}), pending_.upper_bound({tick, UINT64_MAX}));
   }
   Done finish(Id id);
-  void note_departure(msg::Offer& offer, Nanos now) const;
+  NodeId unreached(Nanos now) const;
+  void note_departure(Pending& pending, Nanos now) const;
+  bool was_late_by_earlier_clock(const Pending& pending) const;
+  void judge_again(Pending& pending) const;
+  bool awaits_time(Nanos now) const;
   Tick horizon(Nanos now) const;
   Tick first_early(Nanos now) const;
   Tick first_confirmed(Nanos now) const;

@@ -6,7 +6,7 @@ namespace myelin {
 
 bool await_certainty(Session& session, bool expected, Tick to) {
   const auto suffices = [&](const ClusterView& cluster) {
-    return cluster.certain() || cluster.surely_saved() >= to;
+    return cluster.certain() || (cluster.surely_saved() >= to && !cluster.quorum().rivals);
   };
   const auto decided = [&](Client& client) {
     return suffices(client.cluster()) || client.cluster().stored();

@@ -71,8 +71,12 @@ bool LogReader::seek() {
   wanted = std::max(wanted, position_);
   if (wanted >= end_) return false;
   index_ += wanted - std::exchange(position_, wanted);
-  if (!stream_ || index_ > piece_.items.size()) {
-    stream_ = reader_.open({kLogStream, position_, end_});
+  // A stream reads a whole chunk ahead, which a window that ends sooner would hold for nothing.
+  const bool by_chunks = end_ != kNoEnd && window_.last_mark < kMaxTick;
+  const bool chunk_is_read = index_ > 0 && index_ == piece_.items.size() && position_ % kChunkPositions == 0;
+  if (!stream_ || index_ > piece_.items.size() || (by_chunks && chunk_is_read)) {
+    const std::int64_t to = by_chunks ? std::min(end_, round_up(position_ + 1, kChunkPositions)) : end_;
+    stream_ = reader_.open({kLogStream, position_, to});
     piece_ = {};
     index_ = 0;
   }
@@ -125,10 +129,11 @@ void Repeats::fill_in(Input& input, const LogReader& log, std::int64_t entry, Ti
   }
 }
 
-InputReader::InputReader(const RunFolder& folder, Tick from, Tick to)
+InputReader::InputReader(const RunFolder& folder, Tick from, Tick to, Tick required)
     : setup_(folder.setup()), from_(from), to_(to), waiting_(setup_->model.sensors.size()) {
   const std::vector<Tick> sealed = initial_progress(*setup_).sealed;
   passes_.push_back({Lag::kLittle, LogReader(folder, false), sealed});
+  passes_[0].log.require_inputs(required);
   passes_[0].log.narrow_to_inputs(from, to);
   // All of its inputs can wait in memory, so one pass will do.
   if (progress().is_indexed() && to - kShortWindow <= from) {

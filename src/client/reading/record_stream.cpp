@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/errors.h"
 
@@ -15,6 +16,7 @@ constexpr std::int64_t kBacklog = 512;  // positions behind the limit, past whic
 constexpr Nanos kRecordSilence = 100 * kMillisecond;
 constexpr Nanos kSilenceWithBacklog = 500 * kMillisecond;
 constexpr Nanos kPauseBetweenRounds = 20 * kMillisecond;
+constexpr Nanos kPauseAfterError = kSecond;
 constexpr Nanos kLongestRound = 3 * kSecond;
 constexpr Nanos kLongestCrowding = 2 * kSecond;  // of one connection by the others on a full link
 constexpr int kMaxDoublings = 3;
@@ -41,7 +43,10 @@ RecordStream::RecordStream(const Setup& setup, const ClusterView& cluster, Reque
       next_(std::max(request.from, request.stream == kLogStream ? 0 : setup.options.first_tick)) {}
 
 std::optional<ItemRange> RecordStream::take() {
-  if (failed()) throw RunError(error_);
+  if (failed()) {
+    search_afresh();
+    throw RunError(std::exchange(error_, {}));
+  }
   if (pieces_.empty()) return std::nullopt;
   ItemRange piece = std::move(pieces_.front());
   pieces_.pop_front();
@@ -56,8 +61,15 @@ std::int64_t RecordStream::limit() const {
   return cluster_.stored() ? entries : std::max(entries, limit_heard_);
 }
 
+// Its first entries may come before the status that tells of it.
+bool RecordStream::has_heard_of_a_resume() const {
+  return omits_upkeep() && !cluster_.stored() && cluster_.progress().over() &&
+         limit_heard_ > cluster_.progress().entries && heard_in_ >= cluster_.generation();
+}
+
 bool RecordStream::fetched_all() const {
-  return next_ >= request_.to || (next_ >= limit() && cluster_.certain() && ended());
+  if (next_ >= request_.to) return true;
+  return next_ >= limit() && cluster_.certain() && ended() && !has_heard_of_a_resume();
 }
 
 // A leader tells the nodes itself, and one that has yet to hear from it should wait and not refuse.
@@ -92,6 +104,7 @@ void RecordStream::accept(NodeId node, msg::Items items) {
   bytes_ += memory_of(pieces_.back());
   next_ = stop;
   preferred_ = node;
+  error_.clear();
   search_afresh();
 }
 
@@ -103,8 +116,9 @@ bool RecordStream::continues_in(const msg::Items& items) const {
 // An answer is good whoever asked for it, and however long ago.
 void RecordStream::receive(NodeId node, msg::Items items) {
   MYELIN_WELL_FORMED(items.from >= 0 && items.limit <= kMaxTick * 16);
-  if (!error_.empty() || (request_.only != kNoNode && node != request_.only)) return;
+  if (request_.only != kNoNode && node != request_.only) return;
   if (omits_upkeep()) items.limit = std::min(items.limit, std::max(items.recorded, limit()));
+  if (items.limit > limit_heard_) heard_in_ = items.generation;
   limit_heard_ = std::max(limit_heard_, items.limit);
   const std::int64_t step = positions_per_item(request_.stream);
   if (round_down(items.from, step) > next_) return;
@@ -162,7 +176,9 @@ bool RecordStream::gave_up_on_asked(Outbox& out) {
   const Nanos silence = asked_for_backlog_ ? kSilenceWithBacklog : kRecordSilence;
   Nanos since = std::max(expected_, node.loaded);
   if (asked_for_backlog_) since = std::clamp(cluster_.loaded(), since, since + kLongestCrowding);
-  return out.due(since + (silence << std::min(rounds_ / 2, kMaxDoublings)));
+  // Rounds in which all have answered at once say nothing about the link.
+  if (!out.due(since + (silence << std::min(slow_rounds_ / 2, kMaxDoublings)))) return false;
+  return round_is_slow_ = true;
 }
 
 // A holder that is down may come back, and a live run repairs damage, so the want of a copy can pass.
@@ -181,6 +197,7 @@ void RecordStream::end_round(Outbox& out) {
     next_round_ = out.now + kPauseBetweenRounds;
     return;
   }
+  if (std::exchange(round_is_slow_, false)) ++slow_rounds_;
   if (rounds_++ == 0 && request_.only == kNoNode) {
     tried_ = lacking_;  // on to the other nodes, at once
     return;
@@ -195,6 +212,8 @@ void RecordStream::end_round(Outbox& out) {
       missed_at_ == kNever || busy ? 0 : missed_for_ + std::min(out.now - missed_at_, kLongestRound);
   missed_at_ = out.now;
   if (missed_for_ < patience_for_a_copy()) return;
+  // The nodes may be back before the reader gets here, and the error would then be stale.
+  next_round_ = cluster_.stored() || request_.only != kNoNode ? kNever : out.now + kPauseAfterError;
   const std::int64_t stop = std::min(round_down(next_, kChunkPositions) + kChunkPositions, limit());
   const char* verb = !unread_.empty() ? "can read" : "has";
   if (!std::ranges::all_of(holders(), std::bind_front(&RecordStream::has_answered, this))) verb = "gives";
@@ -209,7 +228,7 @@ void RecordStream::end_round(Outbox& out) {
 }
 
 void RecordStream::ask_next(Outbox& out) {
-  while (error_.empty() && out.due(next_round_)) {
+  while (out.due(next_round_)) {
     const std::vector<NodeId> nodes = candidates();
     const auto untried = std::ranges::find_if(nodes, [&](NodeId node) { return !tried_.contains(node); });
     if (untried == nodes.end()) {
@@ -234,13 +253,17 @@ void RecordStream::search_afresh() {
   tried_.clear();
   lacking_.clear();
   unread_.clear();
-  rounds_ = 0;
+  rounds_ = slow_rounds_ = 0;
+  round_is_slow_ = false;
   next_round_ = 0;
   missed_at_ = kNever;
 }
 
 void RecordStream::poll(Outbox& out) {
-  if (cluster_.stored() && next_ >= limit() && !fetched_all()) error_ = cluster_.doubt();
+  if (cluster_.stored() && next_ >= limit() && !fetched_all()) {
+    error_ = cluster_.doubt();
+    return;
+  }
   // Never asking past the limit keeps two streams of one client from displacing each other's waiting Read.
   if (!cluster_.known() || fetched_all() || (next_ > limit() && !request_.ahead) || bytes_ >= kBytesAhead)
     return;

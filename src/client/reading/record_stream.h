@@ -33,7 +33,7 @@ class RecordStream {
   RecordStream(const Setup& setup, const ClusterView& cluster, Request request, std::uint64_t spread);
 
   // Nothing if the next piece has not come yet. Only a few are fetched ahead, so poll after taking one.
-  // Throws RunError, naming the ticks, where no node has the next one.
+  // Throws RunError, naming the ticks, where no node has the next one. The search then begins anew.
   std::optional<ItemRange> take();
   // Whether take() would give a piece or throw.
   bool ready() const { return !pieces_.empty() || !error_.empty(); }
@@ -51,6 +51,7 @@ class RecordStream {
  private:
   bool ended() const { return cluster_.ended() || cluster_.shelved(); }
   bool omits_upkeep() const { return request_.stream == kLogStream && request_.to == kNoEnd; }
+  bool has_heard_of_a_resume() const;
   bool has_answered(NodeId node) const { return lacking_.contains(node) || unread_.contains(node); }
   bool fetched_all() const;
   SavedDigest known_limit() const;
@@ -69,6 +70,7 @@ class RecordStream {
   std::uint64_t spread_;
   std::int64_t next_;
   std::int64_t limit_heard_ = 0;
+  std::uint32_t heard_in_ = 0;  // the generation of the node that gave it
   std::deque<ItemRange> pieces_;
   std::size_t bytes_ = 0;
   std::string error_;
@@ -84,6 +86,8 @@ class RecordStream {
   std::set<NodeId> lacking_;              // they said that they have no good copy
   std::map<NodeId, std::string> unread_;  // why their disks could not tell
   int rounds_ = 0;
+  int slow_rounds_ = 0;  // those in which a node took too long
+  bool round_is_slow_ = false;
   Nanos next_round_ = 0;
   Nanos missed_at_ = kNever;  // the end of the last round, if it was in vain
   Nanos missed_for_ = 0;

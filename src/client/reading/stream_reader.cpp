@@ -37,6 +37,12 @@ bool StreamReader::catch_up(Tick to) {
   }
 }
 
+void StreamReader::require_inputs(Tick to) const {
+  const std::string doubt =
+      session_->look([&](Client& client, Nanos) { return client.cluster().doubt_of_inputs(to); });
+  if (!doubt.empty()) throw RunError(doubt);
+}
+
 StreamReader::Handle StreamReader::open(RecordStream::Request request) {
   request.waits_with_run = follow_;
   return session_->change([&](Client& client) { return client.read(request); });

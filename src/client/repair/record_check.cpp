@@ -11,6 +11,7 @@
 #include "client/repair/inspection_wait.h"
 #include "client/repair/snapshot_check.h"
 #include "control/founding/lone_seed.h"
+#include "control/input_log/log_spread.h"
 #include "store/layout.h"
 #include "store/snapshots.h"
 
@@ -34,11 +35,12 @@ class Checker {
 
  private:
   void inspect(const msg::Inspect& request);
+  void note_problems(NodeId node, const msg::Inspection& found, const archive::Inventory& inventory);
   void note_damage(NodeId node, const archive::RepairUnit& unit);
   void judge_chunk(StreamId stream, std::int64_t from, bool was_read);
   Shortage judge_item(StreamId stream, std::int64_t position, std::vector<NodeId> have);
   void judge_state(ModuleId module);
-  std::string exposure() const;
+  std::string exposure();
   std::string exposure_of_a_founding() const;
   void judge_zones();
   int machines(const std::vector<NodeId>& nodes) const;
@@ -55,9 +57,11 @@ class Checker {
   std::map<StreamId, Holdings> streams_;
   std::set<NodeId> with_damage_;
   std::map<NodeId, std::string> stalled_;  // their names. The repair may have put a copy on any disk
-  bool lacks_state_ = false;
+  std::vector<NodeId> without_a_vote_;     // members of a run that has a leader
   RecordCheck result_;
   ZoneRisks risks_{setup_, result_.progress.over()};
+  const bool has_lone_member_ = lone_member(risks_.domains(), members_) != kNoNode;
+  LeavingNodes leaving_{risks_.domains()};
 };
 
 Checker::Checker(const Setup& setup, const ClusterView& cluster, const AskNodes& ask, bool asks_all)
@@ -70,22 +74,33 @@ Checker::Checker(const Setup& setup, const ClusterView& cluster, const AskNodes&
     const NodeView& view = cluster.nodes()[node];
     if (view.reachable || (!setup.nodes[node].retired && (asks_all || view.status)) || cluster.stored())
       answering_.push_back(node);
+    if (cluster.leader() != kNoNode && std::ranges::count(members_, node) > 0 &&
+        !(view.status && view.status->replica.voting))
+      without_a_vote_.push_back(node);
   }
 }
 
 void Checker::inspect(const msg::Inspect& request) {
   auto answers = ask_(answering_, request);
   std::erase_if(answering_, [&](NodeId node) { return !answers.contains(node) || answers[node].at_work; });
+  std::erase_if(result_.has_a_part,
+                [&](const auto& disk) { return std::ranges::count(answering_, disk.first) == 0; });
   for (auto& [node, found] : answers) {
     archive::Inventory inventory = archive::decode_inventory(found.inventory);
     std::ranges::copy(inventory.problems, std::back_inserter(found.problems));
     if (std::ranges::any_of(found.problems, tells_of_hang)) stalled_[node] = setup_.nodes[node].name;
     if (found.at_work) continue;
-    for (const std::string& problem : found.problems)
-      result_.problems.push_back(fmt::format("on {}, {}", setup_.nodes[node].name, problem));
-    for (const archive::RepairUnit& unit : inventory.damaged) {
-      if (std::ranges::count(inventory.unread, unit) == 0) note_damage(node, unit);
+    if (found.draining) {
+      leaving_.add(node);
+      risks_.do_without(node);
+    } else {
+      note_problems(node, found, inventory);
     }
+    if (request.of_logs() && (inventory.setup >= 0 || inventory.bytes == 0))
+      result_.has_a_part[node] = !inventory.holdings.empty();
+    if (!found.problems.empty()) result_.has_a_part.erase(node);
+    for (const archive::Holding& holding : inventory.holdings)
+      result_.files += std::ssize(holding.snapshots) + std::ssize(holding.kept_pages);
     for (HeldItems& held : found.held) {
       result_.bytes += held.bytes;
       Holdings& holdings = streams_[held.stream];
@@ -93,6 +108,14 @@ void Checker::inspect(const msg::Inspect& request) {
     }
     if (inventory.has_damage()) with_damage_.insert(node);
     if (request.of_logs()) inventories_[node] = std::move(inventory);
+  }
+}
+
+void Checker::note_problems(NodeId node, const msg::Inspection& found, const archive::Inventory& inventory) {
+  for (const std::string& problem : found.problems)
+    result_.problems.push_back(fmt::format("on {}, {}", setup_.nodes[node].name, problem));
+  for (const archive::RepairUnit& unit : inventory.damaged) {
+    if (std::ranges::count(inventory.unread, unit) == 0) note_damage(node, unit);
   }
 }
 
@@ -136,6 +159,7 @@ std::string Checker::names(const std::vector<NodeId>& nodes) const {
     const bool silent = std::ranges::count(answering_, node) == 0;
     const char* remark = setup_.nodes[node].retired ? " (retired)" : " (not answering)";
     list += (list.empty() ? "" : ", ") + setup_.nodes[node].name + (silent ? remark : "");
+    if (!silent && leaving_.contains(node)) list += " (drained)";
   }
   return list;
 }
@@ -152,6 +176,12 @@ Shortage Checker::judge_item(StreamId stream, std::int64_t position, std::vector
     NodeId node;
     Digest hash;
     bool firm;
+    ReplicaState::Position ballot;  // of its log, if it is not firm
+  };
+  const auto ballot_of = [&](NodeId node) {
+    ReplicaState::Position ballot = inventories_.at(node).replica.position;
+    std::get<4>(ballot) = 0;
+    return ballot;
   };
   std::vector<Copy> copies;
   const Holdings& holdings = streams_.at(stream);
@@ -159,33 +189,41 @@ Shortage Checker::judge_item(StreamId stream, std::int64_t position, std::vector
     for (const auto& [node, held] : *place) {
       if (position < held.from || position >= held.to()) continue;
       const std::size_t item = (position - held.from) / positions_per_item(stream);
-      copies.push_back({node, held.hashes[item], position < held.firm_to});
+      const bool firm = position < held.firm_to;
+      copies.push_back({node, held.hashes[item], firm, firm ? ReplicaState::Position() : ballot_of(node)});
     }
   }
-  const auto firm = std::ranges::find(copies, true, &Copy::firm);
+  // An earlier leader's last entries may have been replaced, also before any disk has the commit mark.
+  const auto standing = [](const Copy& copy) { return std::tuple(copy.firm, copy.ballot); };
+  const auto best = std::ranges::max_element(copies, {}, standing);
   bool differ = false;
   for (const Copy& copy : copies) {
-    const bool equal = copy.hash == (firm == copies.end() ? copies.front() : *firm).hash;
-    if (!equal && !copy.firm && firm != copies.end()) continue;
+    const bool equal = copy.hash == best->hash;
+    if (!equal && standing(copy) < standing(*best)) continue;
     differ |= !equal;
     if (std::ranges::count(have, copy.node) == 0) have.push_back(copy.node);
   }
   std::ranges::sort(have);
   if (differ) return {.reason = "the copies differ between " + names(have)};
+  const auto name = [&] {
+    const std::int64_t end =
+        stream == kLogStream ? position + 1 : std::min(position + kBlockTicks, result_.progress.saved);
+    return describe(stream, position, end, setup_.model);
+  };
+  const std::vector<NodeId> staying = leaving_.staying(have, std::cref(name));
   // A live run's last entries are still on their way to one member, so there the members' zones decide.
-  if (stream != kLogStream || result_.progress.over() ||
-      position + kChunkPositions < result_.progress.entries) {
-    risks_.see_copies(have, [&] {
-      const std::int64_t end =
-          stream == kLogStream ? position + 1 : std::min(position + kBlockTicks, result_.progress.saved);
-      return describe(stream, position, end, setup_.model);
-    });
-  }
-  if (machines(have) >= 2) return {};
-  if (!stalled_.empty()) return {.copies = machines(have), .reason = beside_stalled_disks(have)};
+  // But a member that is alone in its zone should have had them before they counted.
+  if (stream != kLogStream || result_.progress.over() || has_lone_member_ ||
+      position + kChunkPositions < result_.progress.entries)
+    risks_.see_copies(staying, std::cref(name));
+  if (machines(staying) >= 2) return {};
+  const int count = have.empty() ? 0 : 1;
+  if (!stalled_.empty()) return {.copies = count, .reason = beside_stalled_disks(have)};
   const std::vector<NodeId> lack = lacking(stream, have);
-  const std::string left = have.empty() ? "no good copy is left" : "the only good copy is on " + names(have);
-  return {.copies = machines(have),
+  const std::string left = have.empty()
+                               ? "no good copy is left"
+                               : "the only good copy is on " + names(staying.empty() ? have : staying);
+  return {.copies = count,
           .reason = lack.empty() ? left : fmt::format("missing or damaged on {}; {}", names(lack), left)};
 }
 
@@ -196,8 +234,9 @@ void Checker::judge_chunk(StreamId stream, std::int64_t from, bool was_read) {
     if (!was_read && inventory.holding(stream).has_chunk(from)) listing.push_back(node);
   }
   if (machines(listing) >= 2) {
-    return risks_.see_copies(listing,
-                             [&] { return describe(stream, from, from + kChunkPositions, setup_.model); });
+    const auto name = [&] { return describe(stream, from, from + kChunkPositions, setup_.model); };
+    if (const auto staying = leaving_.staying(listing, name); machines(staying) >= 2)
+      return risks_.see_copies(staying, name);
   }
   const std::int64_t limit = stream == kLogStream ? result_.progress.entries : result_.progress.saved;
   const std::int64_t step = positions_per_item(stream);
@@ -222,15 +261,18 @@ void Checker::judge_state(ModuleId module) {
     if (end >= progress.saved && base <= from && inventory.has_lists(module)) have.push_back(node);
   }
   if (progress.saved == setup_.options.first_tick) return;
-  risks_.see_copies(have, [&] { return "the state of module " + setup_.model.part_name(module); });
-  if (machines(have) >= 2) return;
-  lacks_state_ |= have.empty();
-  const std::string reason =
-      stalled_.empty() ? "missing or damaged on " + names(lacking(module, have)) : beside_stalled_disks(have);
+  const auto name = [&] { return "the state of module " + setup_.model.part_name(module); };
+  const std::vector<NodeId> staying = leaving_.staying(have, name);
+  risks_.see_copies(staying, name);
+  if (machines(staying) >= 2) return;
+  const std::string reason = stalled_.empty() ? "missing or damaged on " + names(lacking(module, staying))
+                                              : beside_stalled_disks(have);
   const char* advice =
       have.empty() && stalled_.empty() ? "; `myelin resume` recomputes it from the input log" : "";
   result_.problems.push_back(fmt::format("module {}, state at tick {}: {}{}", setup_.model.part_name(module),
                                          result_.progress.saved, reason, advice));
+  if (have.empty()) result_.lost_states.push_back(result_.problems.back());
+  result_.thin_states |= !have.empty();
 }
 
 std::string Checker::exposure_of_a_founding() const {
@@ -246,7 +288,7 @@ std::string Checker::exposure_of_a_founding() const {
       node);
 }
 
-std::string Checker::exposure() const {
+std::string Checker::exposure() {
   if (!result_.progress.over()) {
     std::vector<NodeId> sound;
     for (const auto& [node, inventory] : inventories_) {
@@ -254,7 +296,11 @@ std::string Checker::exposure() const {
           !inventory.replica.lost_log())
         sound.push_back(node);
     }
-    if (std::cmp_greater_equal(machines(sound), kMembers)) return exposure_of_a_founding();
+    if (std::cmp_greater_equal(machines(sound), kMembers)) {
+      if (without_a_vote_.empty()) return exposure_of_a_founding();
+      return fmt::format("the run is not over, and could not go on after another loss: {} does not vote yet",
+                         names(without_a_vote_));
+    }
     const std::vector<NodeId> lack = lacking(kLogStream, sound);
     return "the run is not over, and could not go on after another loss: " +
            (lack.empty() ? "two members of its input log are on one machine"
@@ -265,7 +311,10 @@ std::string Checker::exposure() const {
   std::vector<archive::Disk> disks;
   for (const auto& [node, inventory] : inventories_) {
     const NodeSpec& spec = setup_.nodes[node];
-    disks.push_back({.machine = {spec.name, spec.machine, spec.zone}, .inventory = inventory});
+    disks.push_back({.machine = {spec.name, spec.machine, spec.zone},
+                     .writable = !leaving_.contains(node),
+                     .inventory = inventory,
+                     .draining = leaving_.contains(node)});
     for (archive::Holding& holding : disks.back().inventory.holdings) {
       // Forks can do without these. A tail that needs such pages has been judged already.
       holding.snapshots.clear();
@@ -279,7 +328,8 @@ std::string Checker::exposure() const {
   }
   const archive::Assessment assessment = archive::assess(setup_.id, disks, silent);
   const auto is_avoidable = [&](const auto& sole) { return risks_.has_node_outside(sole.first); };
-  if (assessment.copies < 2 || std::ranges::any_of(assessment.sole_zones, is_avoidable))
+  result_.thin_for_repair = assessment.copies < 2;
+  if (result_.thin_for_repair || std::ranges::any_of(assessment.sole_zones, is_avoidable))
     return "the nodes count " + assessment.verdict();
   for (const archive::Disk& disk : disks) {
     const auto order = assessment.orders.find(disk.machine.name);
@@ -305,7 +355,7 @@ void Checker::judge_zones() {
 
 RecordCheck Checker::check_all(Nanos reading_time, const WorkMeter& meter) {
   const ModuleId modules = setup_.model.part_count();
-  inspect({.saved = result_.progress.saved});
+  inspect({.saved = result_.progress.saved, .brief = reading_time == kBriefCheck});
   const std::int64_t positions =
       std::max(result_.progress.saved - setup_.options.first_tick, result_.progress.entries);
   const auto began = std::chrono::steady_clock::now();
@@ -324,9 +374,12 @@ RecordCheck Checker::check_all(Nanos reading_time, const WorkMeter& meter) {
     std::ranges::move(streams_[module].shortages, std::back_inserter(result_.shortages));
     judge_state(module);
   }
-  result_.may_be_mended = with_damage_.size() >= 2 &&
-                          (lacks_state_ || std::ranges::count(result_.shortages, 0, &Shortage::copies) > 0);
-  SnapshotCheck snapshots = check_snapshots(setup_, result_.progress, inventories_, risks_);
+  result_.may_be_mended =
+      with_damage_.size() >= 2 &&
+      (!result_.lost_states.empty() || std::ranges::count(result_.shortages, 0, &Shortage::copies) > 0);
+  SnapshotCheck snapshots = check_snapshots(setup_, result_.progress, inventories_, risks_, leaving_);
+  result_.relied_on = leaving_.relied_on();
+  result_.thin_snapshots = snapshots.short_of_copies;
   std::ranges::move(snapshots.short_of_copies, std::back_inserter(result_.problems));
   if (stalled_.empty()) result_.lost_snapshots = std::move(snapshots.lost);
   if (!result_.intact() && with_damage_.empty() && !result_.from_disks)
@@ -338,6 +391,22 @@ RecordCheck Checker::check_all(Nanos reading_time, const WorkMeter& meter) {
 }
 
 }  // namespace
+
+std::string RecordCheck::loss(const Model& model) const {
+  const auto lost = std::ranges::find(shortages, 0, &Shortage::copies);
+  if (lost != shortages.end())
+    return describe(lost->stream, lost->from, lost->to, model) + ": " + lost->reason;
+  return lost_states.empty() ? "" : lost_states.front();
+}
+
+std::string RecordCheck::need_for(NodeId node) const {
+  if (const auto found = relied_on.find(node); found != relied_on.end())
+    return found->second.first + " would lack a second good copy, or a second zone";
+  const auto disk = has_a_part.find(node);
+  if (disk != has_a_part.end()) return disk->second ? doubt : "";
+  return intact() && lost_snapshots.empty() ? ""
+                                            : "it lacks copies, and this node cannot tell all that it has";
+}
 
 RecordCheck check_record(const Setup& setup, const ClusterView& cluster, const AskNodes& ask,
                          Nanos reading_time) {

@@ -1,6 +1,9 @@
+// The one answer to what lacks two good copies, for `verify`, `status`, a drain and the end of a run. It goes
+// by what the disks have now, and counts no copy on a node that is drained or draining.
 #pragma once
 
 #include "client/reading/work_meter.h"
+#include "client/repair/leaving_nodes.h"
 #include "client/reports/zone_risks.h"
 #include "client/session.h"
 
@@ -34,9 +37,25 @@ struct RecordCheck {
   bool may_be_mended = false;
   // Copies are lacking, none was found damaged, and the disks of these nodes hang, which may have them.
   std::vector<std::string> worth_awaiting;
+  std::vector<std::string> lost_states;  // among the problems: those that no disk was found to have
+  bool thin_states = false;              // one machine alone has some
+  bool thin_for_repair = false;  // the exposure is that the nodes' repair counts fewer than two copies
+  std::vector<std::string> thin_snapshots;  // among the problems
+  std::int64_t files = 0;                   // of snapshots and their pages, which grow while those are copied
+  std::map<NodeId, Reliance> relied_on;     // by draining node
+  std::map<NodeId, bool> has_a_part;        // by node whose disk could tell all that it has
+  std::string doubt;                        // about the run's end
+  std::vector<std::string> given_up;        // lines for the user
 
   bool intact() const { return shortages.empty() && problems.empty(); }
+  // The first samples, ticks or state of which no good copy was found. Empty if the record is whole.
+  std::string loss(const Model& model) const;
+  // Why that draining node cannot go yet. Empty if it can.
+  std::string need_for(NodeId node) const;
 };
+
+// As a reading time: only the logs are read, and no silent node is waited for.
+inline constexpr Nanos kBriefCheck = 0;
 
 // Has every node read its disk's copy of every module's saved ticks and of the input log, and compares them.
 // Nodes then repair what they found damaged. After `reading_time`, a chunk counts if its file is there.

@@ -246,6 +246,8 @@ bool Refounder::falls_short() const {
 }
 
 void Refounder::plan(bool left) {
+  plan_ = {.overlooked = overlooked_nodes(setup_, holdings_)};
+  if (!plan_.overlooked.empty()) return;
   const auto running =
       std::ranges::find_if(holdings_, [](const auto& found) { return found && found->running; });
   if (running != holdings_.end()) {
@@ -282,6 +284,7 @@ void Refounder::decide() {
   if (finished == Step::kDismiss || !failure_.empty()) return;
   if (finished <= Step::kLeave) return plan(finished == Step::kLeave);
   folder_.tried = plan_.order->roster.generation;
+  folder_.tried_one_seed = finished <= Step::kMark;
   if (!mishap_.empty()) return ask_all(Step::kLeave);
   if (finished == Step::kFirstSeed) return begin(Step::kMark, msg::Refound{plan_.order->roster}, answering());
   const std::vector<NodeId> members = new_members();
@@ -313,7 +316,12 @@ Nanos Refounder::poll() {
   std::erase_if(awaited_, [&](const auto& entry) {
     const bool may_be_busy = slow_.contains(entry.first) || ((transferring || old_log_.name().size != 0) &&
                                                              ever_heard_.contains(entry.first));
-    const bool silent = out.due(entry.second.heard + (may_be_busy ? kSilenceInTransfer : kSilence));
+    // Nothing is given up for a spreading, so that need not wait for a node that is down.
+    const bool is_down = intent_ == Intent::kSpread && step_ <= Step::kLeave &&
+                         !ever_heard_.contains(entry.first) &&
+                         entry.second.disconnections > kFewDisconnections;
+    const bool silent =
+        is_down || out.due(entry.second.heard + (may_be_busy ? kSilenceInTransfer : kSilence));
     const bool given_up = silent || out.due(deadline);
     any_busy_ |= given_up && !silent;
     if (silent && step_ <= Step::kLeave && entry.second.disconnections <= kFewDisconnections)
@@ -343,9 +351,11 @@ Nanos Refounder::poll() {
     } else if (out.every(kAskGap, awaited.ask_at) &&
                host_.backlog(node, Channel::kUrgent) < kIdleBacklogBytes) {
       Message request = awaited.recall ? Message(*awaited.recall) : request_;
-      if (auto* question = std::get_if<msg::HoldingsRequest>(&request);
-          question != nullptr && lent_setups_.contains(node))
-        question->setup_file = lent_setups_[node];
+      if (auto* question = std::get_if<msg::HoldingsRequest>(&request)) {
+        if (lent_setups_.contains(node)) question->setup_file = lent_setups_[node];
+        // Nobody comes to complete a spreading, as the next `resume` or `stop` does theirs.
+        question->lapses = intent_ == Intent::kSpread;
+      }
       out.send(node, std::move(request));
     }
   }

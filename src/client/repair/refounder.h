@@ -23,6 +23,8 @@ class Refounder final : public Actor {
   // Once done. It has only a roster, and no end, if the run is going on under a leader. Throws RunError if it
   // could not be carried out.
   const Refounding& result() const;
+  const std::vector<NodeSpec>& overlooked() const { return plan_.overlooked; }
+  bool has_tried() const { return folder_.tried != 0; }  // to found the log
   // A node that gave no holdings is there, and busy with its disk.
   bool any_busy() const { return any_busy_; }
   // Once done: the nodes that it could not do without, and that were silent but did not refuse connections.

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "archive/inventory.h"
+#include "client/repair/leaving_nodes.h"
 #include "client/reports/zone_risks.h"
 #include "protocol/state.h"
 
@@ -16,6 +17,7 @@ struct SnapshotCheck {
 };
 
 SnapshotCheck check_snapshots(const Setup& setup, const Progress& progress,
-                              const std::map<NodeId, archive::Inventory>& inventories, ZoneRisks& risks);
+                              const std::map<NodeId, archive::Inventory>& inventories, ZoneRisks& risks,
+                              LeavingNodes& leaving);
 
 }  // namespace myelin

@@ -1,5 +1,7 @@
 #include "client/reports/fork_facts.h"
 
+#include <fmt/format.h>
+
 #include "store/layout.h"
 
 namespace myelin {
@@ -13,10 +15,16 @@ nlohmann::ordered_json fork_facts(const Setup& setup) {
   const std::optional<ForkOrigin> origin = origin_of(setup.options);
   if (!origin) return nullptr;
   std::uint64_t seed = setup.model.seed;
+  std::vector<std::string> later;
   for (const Reseeding& reseeding : setup.model.reseedings) {
-    if (reseeding.tick <= origin->tick) seed = reseeding.seed;
+    if (reseeding.tick <= origin->tick) {
+      seed = reseeding.seed;
+    } else {
+      later.push_back(fmt::format("{} from tick {}", reseeding.seed, reseeding.tick));
+    }
   }
   nlohmann::ordered_json facts = {{"tick", origin->tick}, {"seed", seed}};
+  if (!later.empty()) facts["later_seeds"] = fmt::format("{}", fmt::join(later, ", "));
   if (origin->parent_id == 0) return facts;
   facts["parent"] = origin->parent;
   facts["parent_id"] = layout::run_folder(origin->parent_id);

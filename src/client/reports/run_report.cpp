@@ -1,10 +1,10 @@
 #include "client/reports/run_report.h"
 
 #include <algorithm>
-#include <fstream>
 #include <set>
 
 #include "base/errors.h"
+#include "client/folder/folder_json.h"
 #include "client/folder/later_nodes.h"
 #include "client/log_reader.h"
 #include "client/reports/figures.h"
@@ -22,9 +22,13 @@ using Json = nlohmann::ordered_json;
 
 // An empty object if there is no such file.
 Json read_figures(const std::filesystem::path& file) {
-  std::ifstream stream(file);
-  if (!stream) return Json::object();
-  Json figures = Json::parse(stream, nullptr, false);
+  if (std::error_code unreadable; !exists(file, unreadable)) return Json::object();
+  Json figures;
+  try {
+    figures = read_folder_json(file);
+  } catch (const Json::exception&) {
+    figures = nullptr;
+  }
   if (!figures.is_object()) throw RunError(file.string() + " is damaged: it is not a JSON object");
   return figures;
 }

@@ -6,11 +6,13 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "client/cluster/unheard_leader.h"
 #include "client/folder/node_data.h"
 #include "client/folder/steady_look.h"
 #include "client/repair/given_up.h"
 #include "client/repair/record_check.h"
 #include "client/reports/diagnosis.h"
+#include "client/reports/hung_nodes.h"
 #include "client/reports/node_overloads.h"
 #include "client/session.h"
 
@@ -25,17 +27,26 @@ constexpr Tick kNoticeablyLate = 100;
 constexpr Tick kNoticeablyUnsaved = 500;
 
 // Of a run that is going on, even a node that may be behind tells something.
-bool can_tell(const ClusterView& cluster) {
+bool can_tell(const ClusterView& cluster, Nanos now) {
+  constexpr Nanos kOutOfTouch = 3 * kSecond;
+  if (!cluster.ended() && cluster.last_contact() < now - kOutOfTouch) return false;
   const bool at_rest = cluster.progress().over() || cluster.stored() || cluster.shelved();
   return cluster.certain() || (cluster.known() && !at_rest);
 }
 
-std::string phase_of(const ClusterView& cluster) {
+// A leader that does not answer this machine cannot say that the run is halted.
+bool unheard_leader_lacks_clock(const ClusterView& cluster, Nanos now) {
+  return cluster.progress().phase == Phase::kRunning && unheard_leader(cluster, now) != kNoNode &&
+         !any_has_clock(cluster);
+}
+
+std::string phase_of(const ClusterView& cluster, Nanos now) {
   const Phase phase = cluster.progress().phase;
-  if (!can_tell(cluster)) return "unknown";
+  if (!can_tell(cluster, now)) return "unknown";
   if (phase == Phase::kFinished) return "finished";
   if (phase == Phase::kFailed) return "failed";
-  if (cluster.stored() || cluster.shelved() || cluster.halted()) return "halted";
+  if (cluster.stored() || cluster.shelved() || cluster.halted() || unheard_leader_lacks_clock(cluster, now))
+    return "halted";
   return phase == Phase::kRunning ? "running" : "preparing";
 }
 
@@ -226,6 +237,10 @@ bool is_left_to_others(const ClusterView& cluster, NodeId node) {
          (!status || status->role == msg::Status::Role::kStranger);
 }
 
+Json line_for(const std::string& node, const Json& trouble) {
+  return fmt::format("node {}: {}", node, trouble.get<std::string>());
+}
+
 bool survey_is_complete(const ClusterView& cluster) {
   return cluster.surveyed() && (cluster.leader() == kNoNode || !cluster.health().empty());
 }
@@ -235,8 +250,8 @@ bool survey_is_complete(const ClusterView& cluster) {
 Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now) {
   const Setup& setup = cluster.setup_with_all_nodes();
   const Progress& progress = cluster.progress();
-  const auto if_known = [&](const Json& value) { return can_tell(cluster) ? value : Json(); };
-  Json status = {{"phase", phase_of(cluster)},
+  const auto if_known = [&](const Json& value) { return can_tell(cluster, now) ? value : Json(); };
+  Json status = {{"phase", phase_of(cluster, now)},
                  {"tick", if_known(cluster.tick(now))},
                  {"saved_ticks", if_known(progress.saved)},
                  {"end", if_known(progress.end)},
@@ -254,10 +269,8 @@ Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now
     const bool has_left = setup.nodes[id].retired || progress.is_draining(id);
     if ((has_left || is_left_to_others(cluster, id)) && node["modules"].empty() && node["roles"].empty())
       continue;
-    if (node["trouble"].is_string()) {
-      status["degraded"].push_back(
-          fmt::format("node {}: {}", setup.nodes[id].name, node["trouble"].get<std::string>()));
-    }
+    if (node["trouble"].is_string())
+      status["degraded"].push_back(line_for(setup.nodes[id].name, node["trouble"]));
     status["nodes"].push_back(std::move(node));
   }
   cluster.health().empty() ? add_ignorance(setup, cluster, status)
@@ -272,16 +285,47 @@ Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now
   for (const std::string& line : describe_given_up(cluster)) status["given_up"].push_back(line);
   if (cluster.known() && !cluster.certain()) status["degraded"].push_back(cluster.doubt());
   if (cluster.known() && !cluster.ended() && !cluster.shelved() && cluster.leader() == kNoNode) {
-    status["degraded"].push_back("the input log has no leader");
+    const NodeId unheard = unheard_leader(cluster, now);
+    status["degraded"].push_back(unheard == kNoNode
+                                     ? "the input log has no leader"
+                                     : fmt::format("the input log's leader, {}, does not answer this machine",
+                                                   setup.nodes[unheard].name));
   }
   return status;
 }
 
 namespace {
 
+void add_hung_nodes(const Setup& setup, const HungNodes& hung, Json& status) {
+  for (const auto& [id, presence] : hung) {
+    const std::string& name = setup.nodes[id].name;
+    const auto node = std::find_if(status["nodes"].begin(), status["nodes"].end(),
+                                   [&](const Json& each) { return each["name"] == name; });
+    if (node == status["nodes"].end()) continue;
+    if ((*node)["trouble"].is_string())
+      std::erase(status["degraded"].get_ref<Json::array_t&>(), line_for(name, (*node)["trouble"]));
+    node->update({{"up", true}, {"pid", presence.pid}, {"data", presence.data}, {"trouble", msg::kHungDisk}});
+    status["degraded"].push_back(line_for(name, msg::kHungDisk));
+  }
+}
+
+// After a restart of all nodes, a leader takes a moment to find that the run is halted.
+bool only_seems_to_run(const ClusterView& cluster) {
+  return cluster.progress().phase == Phase::kRunning && cluster.leader() != kNoNode && !cluster.halted() &&
+         !any_has_clock(cluster);
+}
+
+// A local run's disks tell all, once the last of its nodes has exited.
+bool nodes_are_exiting(const ClusterView& cluster) {
+  return cluster.progress().over() && !cluster.certain() && !cluster.stored() &&
+         std::ranges::none_of(cluster.members(), [&](NodeId id) { return cluster.nodes()[id].reachable; });
+}
+
 Json look_at(const RunFolder& folder) {
   constexpr Nanos kWaitForRun = 5 * kSecond;
   constexpr Nanos kWaitForStragglers = 300 * kMillisecond;
+  constexpr Nanos kWaitForHalt = kSecond;
+  constexpr Nanos kWaitForExits = 15 * kSecond;
   constexpr Nanos kReadingTime = 3 * kSecond;
   constexpr auto kEndure = Session::Silence::kIsEndured;
   Session session(folder, Session::Nodes::kOfTheFolder);
@@ -289,16 +333,21 @@ Json look_at(const RunFolder& folder) {
   session.wait([](Client& client) { return client.cluster().known(); }, kWaitForRun, kEndure);
   session.wait([](Client& client) { return survey_is_complete(client.cluster()); }, kWaitForStragglers,
                kEndure);
+  session.wait([](Client& client) { return !only_seems_to_run(client.cluster()); }, kWaitForHalt, kEndure);
+  if (folder.manifest().local)
+    session.wait([](Client& client) { return !nodes_are_exiting(client.cluster()); }, kWaitForExits, kEndure);
+  const HungNodes hung = find_hung_nodes(folder, session);
   const RunFolder present = folder.as_it_is_now();
   Json status =
       session.look([&](Client& client, Nanos now) { return describe_run(present, client.cluster(), now); });
+  add_hung_nodes(*folder.setup(), hung, status);
   const bool at_rest = session.change([](Client& client) {
     ClusterView& cluster = client.cluster();
     cluster.survey(false);
     return cluster.certain() && (cluster.ended() || cluster.shelved());
   });
   // Nothing reads such a run's files any more, so the nodes' memory says little about them.
-  if (at_rest) add_check(folder, check_record(*folder.setup(), session, kReadingTime), status);
+  if (at_rest) add_check(folder, check_record_beside(hung, *folder.setup(), session, kReadingTime), status);
   return status;
 }
 

@@ -21,6 +21,8 @@ class ZoneRisks {
   // Only a run that is `over` is copied to machines that were added to the cluster.
   ZoneRisks(const Setup& setup, bool over);
 
+  // It takes no copies.
+  void do_without(NodeId node) { std::erase(usable_, node); }
   // `what` names the thing that these nodes have.
   void see_copies(std::span<const NodeId> nodes, const std::function<std::string()>& what);
   // Those of a run that is not over.

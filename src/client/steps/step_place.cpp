@@ -34,7 +34,8 @@ Tick Steps::first_open_tick(const Setup& setup, const ClusterView& cluster) {
   for (std::uint32_t sensor = 0; sensor < progress.sealed.size(); ++sensor) {
     if (is_awaited(setup, sensor)) tick = std::min(tick, progress.sealed[sensor]);
   }
-  return std::max(tick, progress.saved);
+  // Ticks that were saved for one program's step are still open for the other's sensors.
+  return progress.saved <= progress.ahead ? tick : std::max(tick, progress.saved);
 }
 
 // Of the sensors that are this connection's to close.
@@ -48,10 +49,15 @@ Tick Steps::first_open_tick_but(const std::vector<bool>& elsewhere) const {
 }
 
 Tick Steps::find_place() const {
-  const Tick open = first_open_tick(setup_, client_.cluster());
+  const ClusterView& cluster = client_.cluster();
+  const Tick open = first_open_tick(setup_, cluster);
   if (!place_) return open;
-  return std::max(std::min(place_->least, first_open_tick_but(place_->elsewhere)),
-                  std::min(place_->most, open));
+  // Only its own sensors count, or the place would move with another program's steps.
+  const Tick own = first_open_tick_but(place_->elsewhere);
+  const Tick reached = cluster.progress().sealed.empty()
+                           ? open
+                           : std::max(open, std::min(own, cluster.ended() ? kNoEnd : cluster.progress().end));
+  return std::max(std::min(place_->least, own), std::min(place_->most, reached));
 }
 
 Tick Steps::next() const { return (placed_ ? end_ : find_place()) + queued_ticks_; }

@@ -389,8 +389,17 @@ void Steps::report_loss() {
   if (const std::string loss = losses_.take(taken_); !loss.empty()) throw RunError(loss);
 }
 
+std::string Steps::shortfall() const {
+  const Progress& progress = client_.cluster().progress();
+  if (!client_.cluster().ended() || std::max(saved_, progress.saved) >= confirmed_end_) return {};
+  return fmt::format("the run ended at saved tick {}, though steps had returned up to tick {}{}{}",
+                     progress.saved, confirmed_end_, progress.failure.empty() ? "" : ": ", progress.failure);
+}
+
+// Its ticks may have been saved for another program's step.
 bool Steps::ends_early() const {
-  return client_.cluster().ended() && client_.cluster().progress().saved < end_;
+  return client_.cluster().ended() && (client_.cluster().progress().saved < end_ ||
+                                       (place_ && first_open_tick_but(place_->elsewhere) < end_));
 }
 
 Tick Steps::logged_to() const {
@@ -427,18 +436,29 @@ bool Steps::sealed() const {
   return true;
 }
 
+bool Steps::is_ahead() const {
+  return client_.cluster().progress().stepped() < end_ &&
+         std::ranges::any_of(inputs_, [](const Input& input) { return input.supply.elsewhere; });
+}
+
 // Without actuators a step waits to be saved, unless a holder is lost.
 void Steps::ask_for_lease() {
+  if (end_ > client_.cluster().progress().failing && is_ahead())
+    has_news_ |= client_.step_lease().report_failure_reached();
   if (saved_ >= end_ || (actuators_.empty() && !holders_.excuses(end_))) return;
   Tick reached = end_;
   for (const ActuatorValue& value : newest_) reached = std::min(reached, value.tick + 1);
   has_news_ |= client_.step_lease().ask_for(end_, reached);
+  if (reached == end_ && is_ahead()) has_news_ |= client_.step_lease().ask_to_go_ahead(end_);
 }
 
 bool Steps::outlasts_a_stop() const {
   // One that does not wait for the input log learns of a stop from its next call.
   if (saved_ >= end_ || (!confirm_ && !inputs_.empty())) return true;
-  return client_.step_lease().covers(end_) && !client_.cluster().progress().over();
+  const StepLease& lease = client_.step_lease();
+  const Progress& progress = client_.cluster().progress();
+  return (is_ahead() ? lease.lets_go_ahead(end_) : lease.covers(end_)) && !progress.over() &&
+         end_ <= progress.failing;
 }
 
 bool Steps::complete() const {
@@ -459,6 +479,7 @@ Steps::Values Steps::take() {
     }
     taken_end_ = stepped_.value_or(0);
     if (losses_.has(taken_)) report_loss();
+    if (confirm_) confirmed_end_ = taken_end_;
     if (const std::string earlier = losses_.take(taken_); !earlier.empty()) {
       stage_ = Stage::kOwed;
       throw RunError("this step is supplied, but before it " + earlier);

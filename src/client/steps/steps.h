@@ -66,6 +66,8 @@ class Steps {
   bool answered() const { return answered_before(std::min(unconfirmed_end_, taken_end_)); }
   // Throws RunError, once, if one of them lost a sample.
   void report_loss();
+  // Empty unless the run has ended without the ticks of a confirmed step that was taken.
+  std::string shortfall() const;
   Tick seen_saved() const { return saved_; }
 
  private:
@@ -125,6 +127,7 @@ class Steps {
   bool ends_early() const;
   bool supplied() const;
   bool sealed() const;
+  bool is_ahead() const;
   void ask_for_lease();
   bool outlasts_a_stop() const;
   bool complete() const;
@@ -155,6 +158,7 @@ class Steps {
   std::optional<Tick> skipped_from_;  // the next step also closes the ticks from here
   Tick unconfirmed_end_ = 0;          // of the last step that did not wait for its answers
   Tick taken_end_ = 0;                // of the last that was taken
+  Tick confirmed_end_ = 0;            // of the last confirmed one that returned
   Tick in_doubt_ = kNoEnd;            // the first for which the log may or may not have an input
   std::optional<Tick> stepped_;
   std::optional<CutStep> cut_step_;

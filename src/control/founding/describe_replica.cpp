@@ -50,6 +50,8 @@ ReplicaState describe_replica(const Setup& setup, const consensus::LogState& log
                               const Progress& known) {
   ReplicaState replica{kind_of(log),  setup.generation, setup.generation,
                        known.entries, known.saved,      known.over()};
+  if (setup.generation != 0) replica.foundings = setup.foundings;
+  for (Founding& founding : replica.foundings) founding.sealed.clear();
   if (!replica.has_log()) return replica;
   const auto names = [&](const std::vector<NodeId>& nodes) {
     std::vector<std::string> named;
@@ -61,6 +63,8 @@ ReplicaState describe_replica(const Setup& setup, const consensus::LogState& log
   replica.generation = generation_of(log.epoch);
   replica.position = position_of(log.position());
   replica.commit = log.commit;
+  replica.clock = known.clock;
+  replica.hold = known.hold;
   replica.epoch = log.epoch.number;
   replica.epoch_start = position_of({log.epoch.agreed_in, log.epoch.start});
   replica.members = names(log.epoch.members);

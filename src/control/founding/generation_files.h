@@ -15,11 +15,6 @@ msg::Holdings read_holdings(Files& files, RunId run, const std::shared_ptr<const
 
 // The rest throw RunError. This one changes nothing if the disk has that generation already.
 void obey_founding(Files& files, RunId run, const msg::Refound& order);
-// For a disk that missed a founding, before it takes the new roster.
-void set_aside_what_was_given_up(Files& files, const Setup& old, const msg::Roster& roster);
-// The same for a disk that has lost its setup, before it takes this one. If nothing shows
-// which foundings it has seen, all its ticks are set aside, and it counts as an empty disk.
-void presume_foundings_missed(Files& files, const Setup& setup);
 // For a generation whose members all have its log: sets aside what the disk has of earlier ones.
 void enter_generation(Files& files, RunId run, const msg::Roster& roster);
 // Whether the disk has only the first step of a founding that followed this generation.

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/members.h"
+#include "control/founding/rivals.h"
 
 namespace myelin {
 namespace {
@@ -32,7 +33,10 @@ struct Generation {
   // Otherwise its founding may have died halfway, and the one before it may have gone on.
   bool established() const { return seeded >= kMajority || newest.state->had_a_leader(); }
   bool overtaken_by(const Generation& older) const {
-    if (established()) return false;
+    if (established()) {
+      return has_rival_history(*older.newest.state, newest.state->foundings) &&
+             !has_rival_history(*newest.state, older.newest.state->foundings);
+    }
     // Attempts that did not know of each other are numbered by chance.
     if (!older.newest.state->had_a_leader()) {
       return older.origin() > origin() ||
@@ -71,9 +75,10 @@ class QuorumCheck {
     result_.needed = result_.absent.empty() ? silent_ : result_.absent;
     result_.intact = count_members(&ReplicaState::intact);
     result_.readable = readable();
-    result_.lone_entries = std::cmp_equal(result_.intact, kMembers) && !over_ && newest().had_a_leader() &&
-                           newest().end() > std::max(result_.entries, on_two_disks());
-    result_.doubt = doubt();
+    result_.lone_entries = has_lone_entries();
+    const std::string rivalry = rival_histories();
+    result_.rivals = !rivalry.empty();
+    result_.doubt = result_.rivals ? rivalry : doubt();
     result_.shown = result_.doubt.empty() && has_quorum();
     return std::move(result_);
   }
@@ -92,7 +97,8 @@ class QuorumCheck {
         electorate_.clear();
         if (!logs.established()) enrol(logs.newest.state->predecessors);
       }
-      enrol(logs.latest_epoch->members);
+      if (number != folder_.tried || !folder_.tried_one_seed || logs.established())
+        enrol(logs.latest_epoch->members);
     }
     if (!logs_) return;
     result_.newest = logs_->newest;
@@ -193,6 +199,33 @@ class QuorumCheck {
     return entries;
   }
 
+  // Of what a first seed has inherited: in a log of the ballot that it was founded from, or in another seed.
+  std::int64_t inherited_on_two_disks() const {
+    std::int64_t entries = result_.entries;
+    for (const auto& [name, log] : nodes_) {
+      if (log == &newest() || !log->has_log()) continue;
+      if (ReplicaState::end_of_ballot(log->had_a_leader() ? log->position : log->epoch_start) ==
+          logs_->origin())
+        entries = std::max(entries, log->readable);
+    }
+    return entries;
+  }
+
+  bool has_lone_entries() const {
+    if (!logs_ || over_) return false;
+    if (newest().had_a_leader()) {
+      return std::cmp_equal(result_.intact, kMembers) &&
+             newest().end() > std::max(result_.entries, on_two_disks());
+    }
+    const auto has_lost_nothing = [&](const std::string& name) {
+      const ReplicaState* log = find(name);
+      return log != nullptr && log->intact() && !log->spoiled;
+    };
+    return newest().is_first_seed() && !logs_->established() &&
+           std::ranges::all_of(newest().predecessors, has_lost_nothing) &&
+           newest().readable > inherited_on_two_disks();
+  }
+
   // A ballot that only its leader has synced has committed nothing, but an earlier one may have.
   std::int64_t committed_at_most() const {
     if (on_two_disks() >= 0 || !newest().had_a_leader()) return on_two_disks();
@@ -209,6 +242,7 @@ class QuorumCheck {
     if (!logs_) return result_.entries;
     if (newest().is_first_seed() && (logs_->established() || may_have_lost_second_seed()))
       return std::max(result_.entries, newest().end());
+    if (newest().is_first_seed() && has_lone_entries()) return inherited_on_two_disks();
     // An entry that only one of three members has was not committed, unless another has lost it.
     const bool none_lost = std::cmp_equal(result_.intact, kMembers) &&
                            count_members(&ReplicaState::spoiled) == 0 &&
@@ -219,6 +253,50 @@ class QuorumCheck {
     std::int64_t limit = none_lost ? committed_at_most() : INT64_MAX;
     if (may_be_replaced) limit = on_two_disks();
     return std::max(result_.entries, std::min(newest().readable, limit));
+  }
+
+  // All three members sync a reopening. If two missed it, both disks are old, or the third is from a copy.
+  bool outvotes_the_newest(const ReplicaState& log) const {
+    const auto has_missed_it = [&](const ReplicaState& member) {
+      return member.intact() && member.epoch == newest().epoch && member.clock == log.clock &&
+             may_have_parted(member, newest());
+    };
+    return !newest().voting && has_missed_it(log) && count_members(has_missed_it) >= kMajority;
+  }
+
+  bool contradicts_the_newest(const ReplicaState& log) const {
+    // A later ballot has all that an earlier one committed, unless it is from a copy of the cluster.
+    if (log.generation == result_.generation) {
+      return have_parted(log, newest()) || outvotes_the_newest(log) ||
+             (log.has_log() && log.commit > newest().end() && log.saved > newest().saved_at_end);
+    }
+    // One that is only later than every log that answers has a doubt of its own.
+    if (result_.generation == 0 ||
+        std::ranges::count(log.foundings, result_.generation, &Founding::generation) > 0)
+      return false;
+    if (has_rival_history(log, newest().foundings)) return true;
+    // A founding that gave nothing up has marked two members of the log that it went on from.
+    const Founding kept = inherited(newest().foundings, log.generation, result_.generation);
+    const auto went_on_unmarked = [&](const std::string& name) {
+      const ReplicaState* member = find(name);
+      return member != nullptr && member->intact() && member->founded == log.generation &&
+             member->saved > kept.saved;
+    };
+    return !kept.lossy && log.saved > kept.saved &&
+           std::ranges::count_if(log.members, went_on_unmarked) >= kMajority;
+  }
+
+  std::string rival_histories() const {
+    if (!logs_) return {};
+    std::vector<std::string_view> rivals;
+    for (const auto& [name, log] : nodes_) {
+      if (contradicts_the_newest(*log)) rivals.push_back(name);
+    }
+    if (rivals.empty()) return {};
+    return fmt::format(
+        "it has two histories, one on {} and one on {}, and both are kept. To choose, move the "
+        "run's folder out of the data folders of the nodes that have the other",
+        result_.newest.node, listed(rivals));
   }
 
   std::string doubt() const {

@@ -19,10 +19,11 @@ struct Replica {
 // What the asking command and the run's folder know. The folder may be an old copy.
 struct RunHints {
   std::uint32_t generation = 0;
-  Tick saved = 0;           // the last mark that its command saw, in that generation
-  Tick ordered_end = 0;     // where that command meant the run to end
-  std::uint32_t tried = 0;  // the last generation that the asking command has begun to found
-  Tick goal = INT64_MAX;    // where the asking command is to take the run
+  Tick saved = 0;               // the last mark that its command saw, in that generation
+  Tick ordered_end = 0;         // where that command meant the run to end
+  std::uint32_t tried = 0;      // the last generation that the asking command has begun to found
+  Tick goal = INT64_MAX;        // where the asking command is to take the run
+  bool tried_one_seed = false;  // it gave that generation up before it had ordered a second seed
 };
 
 // It points into the replicas that it was made from.
@@ -39,10 +40,13 @@ struct Quorum {
   // The run is not over, and only one of three undamaged logs has the last entries. Either they were never
   // committed, or a disk was set back. A reader that has them copied first is right in both cases.
   bool lone_entries = false;
+  // They are not among the readable ones, so a reader that cannot have them copied must not miss them.
+  bool withheld() const { return lone_entries && readable < newest.state->readable; }
 
   std::vector<std::string_view> absent;  // silent members, without which no command goes on
   std::vector<std::string_view> needed;  // those, or else all silent nodes
   std::string doubt;                     // why the run may have more than that log; empty if it cannot
+  bool rivals = false;                   // it is that nodes have two histories, so nothing may be founded
   bool shown = false;                    // that rests on a quorum, and not just on the run's end
   int intact = 0;                        // members that answer with an undamaged log
 };

@@ -61,6 +61,11 @@ class Planner {
 
   Refounding plan(Intent intent, std::uint64_t random) {
     Refounding plan = survey();
+    if (quorum_.rivals) {
+      plan.needed.clear();
+      plan.obstacle = "the run stays as it is: " + plan.doubt;
+      return plan;
+    }
     if (!best_) return without_a_log(std::move(plan), intent);
     Ledger ledger = replay(*best_, best_->position.end);
     plan.over = replay(*best_, best_->commit).progress().over() && ledger.progress().over() &&
@@ -74,6 +79,9 @@ class Planner {
       if (plan.over) return plan;
     }
     require_all_members(ledger, plan);
+    if (!plan.doubt.empty() || !plan.lack.empty() || plan.known_saved > ledger.progress().saved)
+      require_word_on_the_retired(plan);
+    if (!ledger.progress().over()) require_word_on_missed_members(ledger, plan);
     if (!plan.needed.empty()) return plan;
 
     Change change{intent == Intent::kSpread ? spread_members(run_, seats_, members_)
@@ -114,6 +122,7 @@ class Planner {
   }
 
   Refounding without_a_log(Refounding plan, Intent intent) const {
+    if (intent != Intent::kLook) require_word_on_the_retired(plan);
     // Their data folders may be the wrong ones, and a stop must not call that a run of no ticks.
     const bool never_began = intent == Intent::kStop && rosters_.size() > 1;
     if (plan.needed.empty() && intent != Intent::kLook && !never_began)
@@ -123,14 +132,18 @@ class Planner {
   }
 
   bool may_spread(const Refounding& plan) const {
-    return plan.over && plan.lack.empty() && quorum_.shown && std::cmp_equal(quorum_.intact, kMembers) &&
+    const auto retired = std::ranges::count_if(members_, [&](NodeId node) { return seats_[node].retired; });
+    const bool for_a_drain =
+        std::ranges::any_of(members_, [&](NodeId node) { return seats_[node].draining(); });
+    return plan.over && plan.lack.empty() && quorum_.shown &&
+           std::cmp_equal(quorum_.intact + retired, kMembers) && (retired <= 1 || for_a_drain) &&
            spread_members(run_, seats_, members_) != members_;
   }
 
   // Otherwise readers would go on waiting for it.
   bool can_replace_a_given_up_member() const {
     return quorum_.absent.empty() && std::ranges::any_of(members_, [&](NodeId node) {
-             return seats_[node].retired && !is_written_off(node);
+             return is_named(run_.nodes[node]) && !is_written_off(node);
            });
   }
 
@@ -152,6 +165,78 @@ class Planner {
     plan.doubt =
         fmt::format("that takes all three members of the input log{}, and there is no answer from {}",
                     plan.over ? " that ended the run" : "", fmt::join(absent, ", "));
+  }
+
+  // As given up, by the command itself.
+  bool is_named(const NodeSpec& node) const {
+    const auto spec = std::ranges::find(present_.nodes, node.name, &NodeSpec::name);
+    return spec != present_.nodes.end() && spec->retired && !spec->unlisted;
+  }
+
+  // The other generations that the folder or a node knows of, if each of their nodes answers or is named.
+  std::vector<std::uint32_t> overruled_by(std::span<const Founding> ancestors) const {
+    const auto is_accounted_for = [&](const NodeSpec& node) {
+      const auto replica = std::ranges::find(replicas_, node.name, &Replica::node);
+      return is_named(node) || (replica != replicas_.end() && !replica->state->silent());
+    };
+    std::set<std::uint32_t> known;
+    for (const msg::Roster& roster : rosters_) {
+      if (!std::ranges::all_of(roster.nodes, is_accounted_for)) continue;
+      for (const Founding& founding : roster.foundings) known.insert(founding.generation);
+    }
+    for (const Founding& founding : ancestors) known.erase(founding.generation);
+    return {known.begin(), known.end()};
+  }
+
+  // For a plan that may give saved ticks up. Nodes are also retired by mistake, as with an old cluster file.
+  void require_word_on_the_retired(Refounding& plan) const {
+    std::set<std::string> retired;
+    for (NodeId node = 0; node < seats_.size(); ++node) {
+      if (seats_[node].retired && !is_named(run_.nodes[node])) retired.insert(run_.nodes[node].name);
+    }
+    // The folder may know of nodes that joined after the newest log that answers.
+    for (const NodeSpec& node : present_.nodes) {
+      if (node.unlisted) retired.insert(node.name);
+    }
+    require_word_on(retired, plan);
+  }
+
+  // Its log is behind, and it lacks blocks that the newest log says it has synced.
+  bool was_set_back(NodeId member, const Ledger& ledger) const {
+    const msg::Holdings* found = seats_[member].holdings;
+    if (found == nullptr || found->replica.position >= quorum_.newest.state->position) return false;
+    const Placement& placement = ledger.placement();
+    for (ModuleId module = 0; module < run_.model.part_count(); ++module) {
+      const auto furthest = found->furthest.find(module);
+      const Tick has = furthest == found->furthest.end() ? run_.options.first_tick : furthest->second;
+      // A former holder may have dropped them.
+      const bool keeps_it = placement.find(module, member) != nullptr ||
+                            consensus::contains(placement.homes(run_.plan, module), member);
+      if (keeps_it && has + kBlockTicks <= ledger.digests_for(module, member).compared.tick) return true;
+    }
+    return false;
+  }
+
+  // Of a halted run. An old file may have retired a member that has the only good copy of the last entries.
+  // It must be named if the command has not heard of it, or if it is not the only disk that is lost.
+  void require_word_on_missed_members(const Ledger& ledger, Refounding& plan) const {
+    const bool any_set_back =
+        std::ranges::any_of(members_, [&](NodeId node) { return was_set_back(node, ledger); });
+    std::set<std::string> missed;
+    for (const NodeId node : members_) {
+      const NodeSpec& spec = run_.nodes[node];
+      const bool unknown = std::ranges::count(present_.nodes, spec.name, &NodeSpec::name) == 0;
+      if (!is_written_off(node) && (unknown || (any_set_back && seats_[node].retired && !is_named(spec))))
+        missed.insert(spec.name);
+    }
+    require_word_on(missed, plan);
+  }
+
+  static void require_word_on(const std::set<std::string>& retired, Refounding& plan) {
+    if (retired.empty() || !plan.needed.empty()) return;
+    plan.doubt = fmt::format("the rest of its input log may be on {}, which the cluster file lacks",
+                             fmt::join(retired, ", "));
+    plan.needed.assign(retired.begin(), retired.end());
   }
 
   bool answers(NodeId node) const { return seats_[node].holdings != nullptr; }
@@ -223,7 +308,7 @@ class Planner {
     if (foundings.empty() && quorum_.generation != 0) foundings.push_back({quorum_.generation});
     const bool lossy = may_cut_ && (!quorum_.shown || quorum_.intact < 2 || !plan.lack.empty());
     foundings.push_back({log.generation, log.position.end, ledger.progress().saved, lossy,
-                         may_cut_ ? ledger.progress().sealed : std::vector<Tick>()});
+                         may_cut_ ? ledger.progress().sealed : std::vector<Tick>(), overruled_by(foundings)});
     const msg::Roster roster{log.generation, run_.nodes, std::move(foundings)};
     const auto is_new = [&](NodeId node) {
       return answers(node) && seats_[node].holdings->roster.nodes.empty();
@@ -455,13 +540,20 @@ std::vector<bool> bystanders(const Setup& setup, const AllHoldings& holdings) {
   std::vector<NodeId> idle;
   for (NodeId node = 0; node < holdings.size(); ++node) {
     if (!holdings[node]) continue;
-    const bool is_taken = setup.nodes[node].taken;
+    const bool is_taken = setup.nodes[node].taken || holdings[node]->draining;
     left_out[node] = node >= setup.own_nodes() && (is_taken || holdings[node]->roster.nodes.empty());
-    if (!left_out[node]) taking_part.push_back(node);
+    if (!left_out[node] && !holdings[node]->draining) taking_part.push_back(node);
     if (left_out[node] && !is_taken) idle.push_back(node);
   }
   const FailureDomains domains(setup.nodes);
-  while (!idle.empty() && (setup.allotment.nodes == 0 || taking_part.size() < setup.allotment.nodes)) {
+  // The heir to a draining node's seat must be from its zone, or another that has none.
+  const bool any_drains = std::ranges::any_of(std::span(holdings).first(setup.own_nodes()),
+                                              [](const auto& found) { return found && found->draining; });
+  const auto adds_a_zone = [&](NodeId node) {
+    return any_drains && !setup.nodes[node].zone.empty() && domains.lost_with(node, taking_part) == 0;
+  };
+  while (!idle.empty() && (setup.allotment.nodes == 0 || taking_part.size() < setup.allotment.nodes ||
+                           std::ranges::any_of(idle, adds_a_zone))) {
     const NodeId best =
         std::ranges::min(idle, {}, [&](NodeId node) { return domains.lost_with(node, taking_part); });
     std::erase(idle, best);
@@ -469,6 +561,23 @@ std::vector<bool> bystanders(const Setup& setup, const AllHoldings& holdings) {
     left_out[best] = false;
   }
   return left_out;
+}
+
+std::vector<NodeSpec> overlooked_nodes(const Setup& setup, const AllHoldings& holdings) {
+  std::set<std::string> left_out;
+  for (const auto& found : holdings) {
+    if (!found) continue;
+    for (const NodeSpec& node : found->roster.nodes) left_out.insert(node.name);
+  }
+  for (const NodeSpec& node : setup.nodes)
+    node.unlisted ? void(left_out.insert(node.name)) : void(left_out.erase(node.name));
+  std::vector<NodeSpec> overlooked;
+  for (const auto& found : holdings) {
+    if (!found) continue;
+    std::ranges::copy_if(found->cluster, std::back_inserter(overlooked),
+                         [&](const NodeSpec& node) { return left_out.erase(node.name) > 0; });
+  }
+  return overlooked;
 }
 
 Refounding plan_refounding(const Setup& setup, const AllHoldings& holdings, const RunHints& folder,

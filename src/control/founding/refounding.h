@@ -12,7 +12,7 @@ enum class Intent : std::uint8_t {
   kResumeWithWhatIsLeft,  // the operator has given a node up, and with it what only that one has
   kStop,
   kLook,    // only for `lack`
-  kSpread,  // an ended run's seats over the zones, if all is well with its log
+  kSpread,  // an ended run's seats over the zones and off nodes that leave, if all is well with its log
 };
 
 constexpr bool leaves_it_ended(Intent intent) { return intent == Intent::kStop || intent == Intent::kSpread; }
@@ -31,6 +31,9 @@ struct Refounding {
   std::string doubt;
   std::string lack;        // names samples that a node has computed from, and that the log does not have
   bool unchecked = false;  // a node may have such ticks, and only a founding makes it set them aside
+  // Nodes of the run that the command left out, and that others have not retired. There is no plan without
+  // them.
+  std::vector<NodeSpec> overlooked{};
 };
 
 // Whether the members can elect a leader with the logs that they have. `generation` is the folder's.
@@ -43,6 +46,9 @@ NodeId source_of_log(const Setup& setup, const std::vector<std::optional<msg::Ho
 // Of the same nodes: the outsiders that a founding leaves to other runs. It takes in those that hold a part
 // of this one, and as many more as that is short of.
 std::vector<bool> bystanders(const Setup& setup, const std::vector<std::optional<msg::Holdings>>& holdings);
+// Of the same holdings: see Refounding::overlooked.
+std::vector<NodeSpec> overlooked_nodes(const Setup& setup,
+                                       const std::vector<std::optional<msg::Holdings>>& holdings);
 // `random` tells this attempt from any other. Throws DecodeError.
 Refounding plan_refounding(const Setup& setup, const std::vector<std::optional<msg::Holdings>>& holdings,
                            const RunHints& folder, Intent intent, std::uint64_t random);

@@ -10,10 +10,12 @@
 namespace myelin {
 namespace {
 
+// And can take work.
 std::vector<NodeId> answering(std::span<const Seat> seats) {
   std::vector<NodeId> nodes(seats.size());
   std::iota(nodes.begin(), nodes.end(), 0);
-  std::erase_if(nodes, [&](NodeId node) { return seats[node].holdings == nullptr; });
+  std::erase_if(nodes,
+                [&](NodeId node) { return seats[node].holdings == nullptr || seats[node].draining(); });
   return nodes;
 }
 
@@ -49,6 +51,7 @@ std::vector<NodeId> choose_members(const Setup& setup, std::span<const Seat> sea
     });
   }
   std::ranges::copy_if(old, std::back_inserter(nodes), [&](NodeId node) { return seats[node].silent(); });
+  std::ranges::copy_if(old, std::back_inserter(nodes), [&](NodeId node) { return seats[node].draining(); });
   std::ranges::copy_if(old, std::back_inserter(nodes), [&](NodeId node) { return seats[node].retired; });
   return one_per_machine(setup, nodes, kMembers);
 }
@@ -57,6 +60,11 @@ std::vector<NodeId> spread_members(const Setup& setup, std::span<const Seat> sea
                                    std::vector<NodeId> members) {
   const FailureDomains domains(setup.nodes);
   const std::vector<NodeId> nodes = answering(seats);
+  if (std::ranges::any_of(members,
+                          [&](NodeId node) { return seats[node].retired || seats[node].draining(); })) {
+    const std::vector<NodeId> heirs = choose_members(setup, seats, members);
+    if (heirs.size() == kMembers && !std::ranges::is_permutation(heirs, members)) members = heirs;
+  }
   // The first stays, since a founding begins on an old member.
   for (NodeId& member : std::span(members).subspan(1)) {
     const auto unseated =
@@ -81,13 +89,13 @@ entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, cons
     const auto holds = [&](NodeId node) { return placement.find(module, node) != nullptr; };
     const std::vector<Holder>& old = placement.holders[module];
     std::vector<NodeId> nodes = answering(seats);
-    const bool any_retired =
-        std::ranges::any_of(old, [&](NodeId node) { return seats[node].retired; }, &Holder::node);
+    const bool any_leaves = std::ranges::any_of(
+        old, [&](NodeId node) { return seats[node].retired || seats[node].draining(); }, &Holder::node);
     std::vector<NodeId> with_state;
     std::ranges::copy_if(nodes, std::back_inserter(with_state), has_state);
     const std::size_t machines_with_state = one_per_machine(setup, with_state, 2).size();
     std::erase_if(with_state, std::not_fn(holds));
-    if (!any_retired && one_per_machine(setup, placement.staying(module), 2).size() == 2 &&
+    if (!any_leaves && one_per_machine(setup, placement.staying(module), 2).size() == 2 &&
         one_per_machine(setup, with_state, 2).size() == machines_with_state)
       continue;
 
@@ -119,7 +127,8 @@ entry::Place follow_states(const Setup& setup, std::span<const Seat> seats, cons
       if (std::ranges::count(holders, node, &Holder::node) == 0) holders.push_back({node});
     };
     for (const Holder& holder : old) {
-      if (!seats[holder.node].retired) keep(holder.node);
+      const Seat& seat = seats[holder.node];
+      if (!seat.retired && (!seat.draining() || machines_with_state < 2)) keep(holder.node);
     }
     for (const NodeId node : one_per_machine(setup, nodes, 2)) {
       if (has_state(node)) keep(node);

@@ -6,6 +6,7 @@
 
 #include "control/health/failure_detector.h"
 #include "control/health/time_outs.h"
+#include "control/input_log/log_spread.h"
 
 namespace myelin {
 
@@ -31,8 +32,12 @@ void BrokenLinks::observe(const FailureDetector& detector) {
   for (NodeId node = 0; node < blamed_for_.size(); ++node) {
     if (!broken(node, blamed_for_[node])) blamed_for_[node] = kNoNode;
   }
-  const bool idle = context_.run->options.lockstep && progress.saved >= progress.stepped();
+  const bool idle = context_.run->options.lockstep && progress.saved >= progress.savable();
   if (std::exchange(saved_, progress.saved) != progress.saved || idle) stalled_since_ = context_.now;
+}
+
+bool BrokenLinks::spreads_log(NodeId node) const {
+  return spreads_the_log(context_.run->domains, context_.members, node);
 }
 
 // The one that has lost more links, or else the one without which the input log is better off.
@@ -42,20 +47,25 @@ NodeId BrokenLinks::end_to_blame(Link link) const {
       return lost.first.first == node || lost.first.second == node;
     };
     return std::tuple(node != context_.self, std::ranges::count_if(reported_since_, ends_there),
-                      std::ranges::count(context_.members, node) == 0);
+                      !spreads_log(node), std::ranges::count(context_.members, node) == 0);
   };
   return guilt(link.first) > guilt(link.second) ? link.first : link.second;
 }
 
 void BrokenLinks::review(const FailureDetector& detector) {
   observe(detector);
+  // A node that is to blame stores nothing, and the run must not go on in one zone for a verdict.
+  const auto is_slow = [&](NodeId node) { return detector.only_slow(node) && !spreads_log(node); };
+  const auto is_sound = [&](NodeId node) {
+    return detector.healthy(node) || (detector.only_slow(node) && !is_slow(node));
+  };
   for (const auto& [link, since] : reported_since_) {
     const auto [one, other] = link;
     if (!broken(one, other) || blamed_for_[one] != kNoNode || blamed_for_[other] != kNoNode) continue;
     // One that waited for the link may have passed for slow, and must not get its modules back meanwhile.
-    NodeId blamed = detector.only_slow(one) ? one : detector.only_slow(other) ? other : kNoNode;
+    NodeId blamed = is_slow(one) ? one : is_slow(other) ? other : kNoNode;
     const bool stalled = context_.now - kLinkTimeOut >= stalled_since_;
-    if (stalled && detector.healthy(one) && detector.healthy(other)) blamed = end_to_blame(link);
+    if (stalled && is_sound(one) && is_sound(other)) blamed = end_to_blame(link);
     if (blamed == kNoNode) continue;
     blamed_for_[blamed] = blamed == one ? other : one;
     stalled_since_ = context_.now;  // that may be enough
@@ -83,7 +93,8 @@ void BrokenLinks::review_as_noted(const FailureDetector& detector, const Ledger&
   std::ranges::fill(blamed_for_, kNoNode);
   for (const auto& [link, since] : reported_since_) {
     for (const auto& [node, other] : {link, Link(link.second, link.first)}) {
-      if (broken(node, other) && ledger.standing(node).failed) blamed_for_[node] = other;
+      if (broken(node, other) && ledger.standing(node).failed && !spreads_log(node))
+        blamed_for_[node] = other;
     }
   }
 }

@@ -33,6 +33,7 @@ class BrokenLinks {
   using Link = std::pair<NodeId, NodeId>;  // the lower node first
 
   void observe(const FailureDetector& detector);
+  bool spreads_log(NodeId node) const;
   NodeId end_to_blame(Link link) const;
 
   const RunContext& context_;

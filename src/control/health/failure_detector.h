@@ -58,6 +58,10 @@ class FailureDetector {
   // Empty unless the node's work should go elsewhere.
   const std::string& trouble(NodeId node) const { return nodes_[node].trouble; }
   bool only_slow(NodeId node) const { return trouble(node) == kTooSlow; }
+  // Nothing is wrong with it but a broken link to another node.
+  bool only_gives_way(NodeId node) const {
+    return up(node) && report(node)->trouble.empty() && links_.blamed_for(node) != kNoNode;
+  }
   // It is too slow, but nothing waits for it: its twins compute, and it stores their blocks in time.
   bool only_trails(NodeId node) const { return only_slow(node) && !nodes_[node].slowness.holds_others_up(); }
   // What this member last found it too slow for.

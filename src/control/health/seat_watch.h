@@ -13,6 +13,8 @@ class SeatWatch {
  public:
   // Every member sees the changes, since any may lead later.
   void see_members(const std::vector<NodeId>& members, Nanos now);
+  // Likewise. `voteless`: it answers, and has not been admitted.
+  void see_standing(NodeId member, bool voteless, Nanos now);
   // For the leader of a run with live sensors, in every poll.
   void see_vote(NodeId follower, std::int64_t synced, std::int64_t committed, Nanos now);
   // For anyone else. What it has seen is kept, since on noisy machines nobody leads for long.
@@ -20,6 +22,8 @@ class SeatWatch {
 
   // The follower whose seat should move, or kNoNode.
   NodeId stalling(Nanos now);
+  // A member whose catch-up does not end, as on a link that the samples outrun, or kNoNode.
+  NodeId left_behind(Nanos now) const;
   // So that no seat goes back and forth.
   bool had_a_seat(NodeId node) const { return seated_.contains(node); }
 
@@ -35,6 +39,7 @@ class SeatWatch {
   std::vector<NodeId> members_;
   std::set<NodeId> seated_;
   std::map<NodeId, Follower> followers_;
+  std::map<NodeId, Nanos> voteless_since_;
   Nanos seen_at_ = kNever;
   Nanos watched_ = 0;  // of this period
   Nanos rest_ = 0;     // after the last change of members

@@ -13,13 +13,15 @@ namespace myelin {
 class Hearing {
  public:
   Hearing(std::vector<NodeId> witnesses, Nanos now, Nanos outage)
-      : unheard_(std::move(witnesses)), opened_(now), patience_(std::min(outage, kMaxPatience)) {}
+      : unheard_(std::move(witnesses)), opened_(now), outage_(outage) {}
 
   Nanos id() const { return opened_; }
-  // After a stall of its own, the leader must first read its sockets.
-  bool goes_on(Nanos now) {
+  // After a stall of its own, the leader must first read its sockets. It waits longer while `in_doubt()` says
+  // that a silent member's word could save a sample.
+  bool goes_on(Nanos now, const auto& in_doubt) {
     silence_ += std::min(now - std::exchange(polled_, now), kCallGap);
-    return !unheard_.empty() && silence_ < patience_;
+    return !unheard_.empty() && silence_ < std::min(outage_, kPatienceInDoubt) &&
+           (silence_ < kUsualPatience || in_doubt());
   }
 
   // Whom to summon now. A call may be lost while connections are being made.
@@ -34,12 +36,13 @@ class Hearing {
   }
 
  private:
-  static constexpr Nanos kMaxPatience = 250 * kMillisecond;
+  static constexpr Nanos kUsualPatience = 250 * kMillisecond;
+  static constexpr Nanos kPatienceInDoubt = 2 * kSecond;
   static constexpr Nanos kCallGap = 10 * kMillisecond;
 
   std::vector<NodeId> unheard_;
   Nanos opened_;
-  Nanos patience_;
+  Nanos outage_;
   Nanos silence_ = 0;
   Nanos polled_ = opened_;
   Nanos next_call_ = opened_;

@@ -23,7 +23,8 @@ std::vector<std::string> names_of(const std::vector<NodeSpec>& nodes) {
 
 }  // namespace
 
-InputLogMember::InputLogMember(RunContext& context, bool founding)
+InputLogMember::InputLogMember(RunContext& context, bool founding,
+                               std::shared_ptr<const consensus::Marks> synced_as_voter)
     : context_(context),
       ledger_(*context.run),
       chunk_store_(context, kLogStream, 0),
@@ -34,7 +35,8 @@ InputLogMember::InputLogMember(RunContext& context, bool founding)
                                 .salt = context.run->id,
                                 .founding = founding,
                                 .nodes = static_cast<NodeId>(context.run->nodes.size()),
-                                .names = names_of(context.run->nodes)})) {}
+                                .names = names_of(context.run->nodes),
+                                .synced_as_voter = std::move(synced_as_voter)})) {}
 
 void InputLogMember::apply(LogIndex index, ByteView bytes) {
   MYELIN_CHECK(index == ledger_.progress().entries);
@@ -91,8 +93,17 @@ void InputLogMember::receive(NodeId from, msg::Reports& reports) {
   if (seat_) seat_->coordinator.receive(from, reports);
 }
 
+// By the clock that it had, a follower would vouch for late samples, or take over and set the run back. It
+// learns the time anew, as after a restart.
+void InputLogMember::notice_suspend() {
+  const Nanos since_boot = ticks_->since_boot();
+  if (suspends_.slept(since_boot, ticks_->now()) > 0) context_.note_suspend();
+  if (seat_ && log_->leadership() == 0) context_.doubt_clock();
+}
+
 void InputLogMember::receive(Peer from, msg::Offers& offers) {
   if (!seat_) return;
+  notice_suspend();
   if (context_.run->options.lockstep && offers.offers.empty() && offers.asked == 0) {
     roused_ |= context_.now >= stepping_until_;
     stepping_until_ = context_.now + kRobotIdleAfter;
@@ -101,6 +112,7 @@ void InputLogMember::receive(Peer from, msg::Offers& offers) {
 }
 
 void InputLogMember::receive(NodeId from, msg::ClockProbe probe) {
+  notice_suspend();
   if (!probe.reading) {
     probe.reading = context_.clock.read(context_.now);
     context_.send(from, probe);
@@ -149,6 +161,7 @@ void InputLogMember::follow_membership() {
     return seat_.reset();
   }
   if (!seat_) seat_.emplace(context_, ledger_, search_, *log_);
+  had_seat_ = true;
 }
 
 void InputLogMember::archive() {
@@ -177,6 +190,7 @@ void InputLogMember::archive() {
 }
 
 void InputLogMember::poll() {
+  notice_suspend();
   const Blueprint& run = *context_.run;
   const bool sensing = run.options.paced ? !run.model.sensors.empty() : context_.now < stepping_until_;
   const bool live = sensing && context_.running() && !context_.far_behind();
@@ -229,8 +243,9 @@ void InputLogMember::describe(msg::Report& report) const {
 }
 
 std::string InputLogMember::trouble() const {
-  if (!seat_) return {};
-  if (!chunk_store_.error().empty()) return chunk_store_.error();
+  // A former member goes on trying to write its log, and must get no seat until it can.
+  if (!had_seat_) return {};
+  if (seat_ && !chunk_store_.error().empty()) return chunk_store_.error();
   return log_->disk_failed() ? "its input log cannot be written: " + log_->disk_error() : "";
 }
 

@@ -7,6 +7,7 @@
 #include "control/health/patience.h"
 #include "control/input_log/sample_rereader.h"
 #include "control/input_log/sealers.h"
+#include "platform/suspend_meter.h"
 #include "store/chunk_store.h"
 
 namespace myelin {
@@ -14,7 +15,8 @@ namespace myelin {
 // A node's seat at the input log. Every node has one, which is empty until the log makes it a member.
 class InputLogMember final : private LogUser {
  public:
-  InputLogMember(RunContext& context, bool founding);
+  InputLogMember(RunContext& context, bool founding,
+                 std::shared_ptr<const consensus::Marks> synced_as_voter = nullptr);
 
   void receive(NodeId from, const msg::Consensus& message) { log_->receive(from, message.message); }
   void receive(NodeId from, msg::Reports& reports);
@@ -35,12 +37,16 @@ class InputLogMember final : private LogUser {
   Membership* membership() { return seat_ ? &seat_->coordinator.membership() : nullptr; }
   void add_nodes();
   void retire(NodeId node) { log_->retire(node); }
+  void heed_additions(const ReplicatedLog::IsAdded& is_added) { log_->heed_additions(is_added); }
   void store_commit_mark() { log_->store_commit_mark(); }
+  std::shared_ptr<const consensus::Marks> synced_as_voter() const { return log_->synced_as_voter(); }
   void rewrite() { log_->rewrite(); }
   bool settled() const { return !seat_ || (chunk_store_.idle() && !log_->owes_commit_mark()); }
 
   // The entries that this node can answer for.
   LogIndex entries() const { return (seat_ ? ledger_.progress() : context_.progress).entries; }
+  // Those that it knows to be on its own disk.
+  LogIndex synced_entries() const { return seat_ ? log_->synced_by(context_.self) : 0; }
   // Entries from that one on, if they are still in memory.
   std::optional<std::vector<Bytes>> recent_items(LogIndex from) const;
   void doubt(LogIndex position) { chunk_store_.doubt(position); }
@@ -57,6 +63,7 @@ class InputLogMember final : private LogUser {
   void restore(LogIndex next, ByteView snapshot) override;
   void send(NodeId to, Channel channel, Bytes message) override;
 
+  void notice_suspend();
   void follow_membership();
   void end_chunk();
   void archive();
@@ -76,10 +83,13 @@ class InputLogMember final : private LogUser {
   std::optional<Seat> seat_;
   std::size_t snapshot_bytes_ = 0;  // of the last
   std::size_t bytes_since_snapshot_ = 0;
+  const std::shared_ptr<TickHost> ticks_ = context_.host.tick_host();
+  SuspendMeter suspends_{*ticks_};
   Patience backoff_;
   Nanos patience_ = 0;
   Nanos stepping_until_ = INT64_MIN;  // as far as a lock-step robot's last seal or waiting step suggests
-  bool roused_ = false;               // by such a step, since the last poll
+  bool had_seat_ = false;
+  bool roused_ = false;  // by such a step, since the last poll
   Lifeline lifeline_;
 };
 

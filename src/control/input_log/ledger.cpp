@@ -109,16 +109,35 @@ void Ledger::apply(const Entry& entry) {
                        std::holds_alternative<entry::Save>(entry);
   progress_.upkeep = (progress_.over() || progress_.reopening) && !goes_on ? progress_.upkeep + 1 : 0;
   std::visit([this](const auto& kind) { take(kind); }, entry);
+  // Not the last tick, or a stop would finish the run without the other program's last step.
+  if (progress_.ahead > 0)
+    progress_.savable_ahead = std::min({progress_.ahead, determined(), std::max<Tick>(progress_.end - 1, 0)});
   const bool all_sealed =
       std::ranges::all_of(progress_.sealed, [&](Tick mark) { return mark >= progress_.end; });
+  // Ticks that were saved for the program that is ahead reach the end only by a resume for no further tick.
   if (progress_.phase != Phase::kFailed && progress_.clock != 0 && progress_.saved == progress_.end &&
-      all_sealed) {
+      (all_sealed || progress_.ahead >= progress_.end)) {
     progress_.phase = Phase::kFinished;
   }
   progress_.last_digests = progress_.over() ? last_digests() : std::vector<SavedDigest>();
 }
 
+// The ticks before it follow from the seals.
+Tick Ledger::determined() const {
+  Tick tick = kMaxTick;
+  for (std::size_t sensor = 0; sensor < progress_.sealed.size(); ++sensor)
+    tick = std::min(tick, progress_.sealed[sensor] + setup_.model.sensors[sensor].delay);
+  return tick;
+}
+
+void Ledger::take(const entry::Lease& lease) {
+  progress_.leased = std::max(progress_.leased, lease.to);
+  progress_.ahead = std::max(progress_.ahead, lease.ahead);
+  progress_.failing = std::min(progress_.failing, lease.failing);
+}
+
 void Ledger::take(const entry::Prepare& prepare) {
+  progress_.failing = kMaxTick;
   progress_.reopening |= progress_.over();
   progress_.former_members.clear();
   progress_.phase = Phase::kPreparing;
@@ -126,12 +145,11 @@ void Ledger::take(const entry::Prepare& prepare) {
   progress_.clock = prepare.clock;
   progress_.end = std::max(prepare.end, progress_.saved);
   progress_.hold = progress_.saved;
+  timed_until_ = 0;
   for (NodeStanding& standing : standings_) standing.incarnation = 0;
   if (!setup_.options.paced || progress_.sealed.empty()) return;
   // Sealed ticks are played first, as far as they go, so that the clock begins with a tick that is open.
-  Tick open = std::ranges::max(progress_.sealed);
-  for (std::size_t sensor = 0; sensor < progress_.sealed.size(); ++sensor)
-    open = std::min(open, progress_.sealed[sensor] + setup_.model.sensors[sensor].delay);
+  const Tick open = std::min(std::ranges::max(progress_.sealed), determined());
   progress_.hold = std::clamp(open, progress_.saved, progress_.end);
 }
 
@@ -265,7 +283,9 @@ void Ledger::take(const entry::Save& save) {
   totals.activity += save.activity;
   totals.overrun_ticks += std::ranges::count_if(save.lateness_us, [](std::int64_t late) { return late > 0; });
   progress_.lateness_us = save.lateness_us.empty() ? kUntimed : save.lateness_us.back();
-  if (progress_.phase == Phase::kRunning && save.finished > timed_until_) {
+  // The sealed ticks that a resume plays count from the first that it finishes.
+  if (progress_.phase == Phase::kPreparing && timed_until_ == 0) timed_until_ = save.finished;
+  if (!progress_.over() && save.finished > timed_until_) {
     totals.wall += save.finished - std::exchange(timed_until_, save.finished);
   }
   for (const NodeUsage& usage : save.usage) {

@@ -84,7 +84,8 @@ class Ledger {
   void take(const entry::Place& place);
   void take(const entry::Stop& stop);
   void take(const entry::Fail& fail);
-  void take(const entry::Lease& lease) { progress_.leased = std::max(progress_.leased, lease.to); }
+  void take(const entry::Lease& lease);
+  Tick determined() const;
   void take(const entry::Note& note);
   void take(const auto& /*for_readers*/) {}
 

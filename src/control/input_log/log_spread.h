@@ -5,26 +5,32 @@
 
 namespace myelin {
 
-// Two members in one zone commit entries by themselves. While the third answers from another zone, this holds
-// the saved mark back until that one has the last Save, and the samples from which the next ticks follow.
-// Samples themselves never wait for it.
+// The member outside the zone of the two others, or kNoNode.
+NodeId lone_member(const FailureDomains& domains, const std::vector<NodeId>& members);
+// It is that member, or could be while all three are in one zone.
+bool spreads_the_log(const FailureDomains& domains, const std::vector<NodeId>& members, NodeId node);
+
+// Two members in one zone commit entries by themselves, and would take them along if it were lost. So while
+// another zone answers, nobody acts on an entry before the third member has it, or that one's successor.
 class LogSpread {
  public:
-  // On the leader, with the progress of the entries that it has applied. Returns whether the limit has risen.
-  bool review(const Blueprint& run, const Progress& progress, const ReplicatedLog& log,
-              const FailureDetector& detector);
-  Tick saving_limit() const { return limit_; }
+  // For ReplicatedLog::await, in every poll of every member.
+  NodeId member_to_await(const RunContext& context, const ReplicatedLog& log,
+                         const FailureDetector& detector);
+  // In every review. This member hears a node that spreads the log, which the leader has long taken for
+  // failed.
+  bool should_lead(const RunContext& context, const ReplicatedLog& log, const FailureDetector& detector,
+                   const Ledger& ledger);
 
  private:
-  struct Prefix {
-    LogIndex entries = 0;
-    Tick saved = 0;
-    Tick determined = 0;  // the ticks before it follow from those entries
-  };
-
-  Prefix awaited_;
-  Prefix spread_;
-  Tick limit_ = kMaxTick;
+  NodeId lone_ = kNoNode;
+  LogIndex synced_ = 0;
+  Nanos waiting_since_ = kNever;        // for its next vote
+  bool given_up_ = false;               // until then
+  std::optional<std::uint64_t> voter_;  // its process, if that was voting when the wait began
+  Nanos could_vote_at_ = 0;             // as far as it knew
+  Nanos cut_off_since_ = kNever;
+  bool has_led_ = false;  // since the third member failed
 };
 
 }  // namespace myelin

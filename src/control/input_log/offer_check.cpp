@@ -11,7 +11,7 @@ using OfferKind = msg::Offer::Kind;
 
 bool takes(const Sensor& sensor, SensorMode mode, OfferKind kind) {
   if (kind == OfferKind::kSample) return true;
-  if (kind == OfferKind::kLate) return mode == SensorMode::kReplay || sensor.takes_interventions();
+  if (kind == OfferKind::kLate) return mode != SensorMode::kLockstep || sensor.takes_interventions();
   return mode != SensorMode::kLive &&
          (kind == OfferKind::kNothing || (kind == OfferKind::kRepeat && sensor.holds()));
 }

@@ -340,6 +340,15 @@ void SampleSealer::bear_witness() {
   witnessed_ = is_due(next) ? next->first : std::max(witnessed_, Key{witness_end()});
 }
 
+// Whether an open tick has an offer that came here too late, and may have reached another member in time.
+bool SampleSealer::lacks_a_witness() const {
+  return std::any_of(pending_.lower_bound(Key{proposed_}), pending_.end(), [&](const auto& held) {
+    const msg::Offer& offer = held.second.offer;
+    return !held.second.on_time.value_or(true) && offer.kind == Kind::kSample &&
+           (!offer.departure || offer.departure->left_us * kMicrosecond <= spec_.deadline * kTickLength);
+  });
+}
+
 void SampleSealer::hold_hearing() {
   if (leadership_ == 0 || overdue_.empty()) return;
   const Tick outage = std::min(overdue(), offers_end()) - proposed_;
@@ -350,7 +359,8 @@ void SampleSealer::hold_hearing() {
     hearing_.emplace(std::move(others), context_.now,
                      std::min(outage, 2 * (outage - kOutageTicks)) * kTickLength);
   }
-  if (!hearing_ || !hearing_->goes_on(context_.now)) return hearing_.reset();
+  if (!hearing_ || !hearing_->goes_on(context_.now, [&] { return lacks_a_witness(); }))
+    return hearing_.reset();
   for (const NodeId member : hearing_->summon(context_.now))
     context_.send(member, msg::Offers{.sensor = sensor_, .clock = clock_, .asked = hearing_->id()});
 }
@@ -470,8 +480,11 @@ void SampleSealer::add_samples(entry::Seal& seal) {
       last_proposed_ = fingerprint(sample);
     (accepted ? seal.accepted : seal.late).push_back({tick, sample});
     if (accepted || !pending.offer.departure || !paced_now()) continue;
+    const SampleDeparture& departure = *pending.offer.departure;
     const Nanos arrived = context_.clock.time(pending.arrived) - context_.progress.start_of(tick);
-    seal.traces.push_back({tick, *pending.offer.departure, trace_time(arrived)});
+    // A departure by another clock says nothing of the transit.
+    const bool is_comparable = pending.offer.kind != Kind::kLate;
+    seal.traces.push_back({tick, departure, is_comparable ? trace_time(arrived) : departure.left_us});
   }
 }
 

@@ -86,6 +86,7 @@ class SampleSealer {
   msg::Offers testimony(Held::iterator& next) const;
   bool is_due(Held::iterator next) const;
   void bear_witness();
+  bool lacks_a_witness() const;
   void hold_hearing();
   void receive_in_hearing(NodeId from, const msg::Offers& offers);
   void answer_summons();

@@ -62,10 +62,12 @@ class Rehoming {
       Homes homes = old;
       for (const std::size_t slot : {0, 1}) {
         const NodeId holder = placement.holders[module][slot].node;
-        // A substitute has nobody to hand back to while the home is down.
+        const NodeId twin = placement.holders[module][1 - slot].node;
         if (leaves(homes[slot])) {
           rehome(module, homes, slot, homes[slot]);
-        } else if (leaves(holder) && !detector.healthy(homes[slot])) {
+        } else if (leaves(holder) && !can_hand_back(holder, twin, homes, slot)) {
+          // A home that has taken the other slot keeps that.
+          if (homes[slot] == twin) std::swap(homes[0], homes[1]);
           rehome(module, homes, slot, holder);
         }
       }
@@ -78,6 +80,18 @@ class Rehoming {
 
  private:
   double load_with(double work, NodeId node) const { return (work_[node] + work) / run_.nodes[node].threads; }
+
+  // Whether the repair of the placement will give a substitute's slot to its home.
+  bool can_hand_back(NodeId substitute, NodeId twin, const Homes& homes, std::size_t slot) const {
+    const FailureDomains& domains = run_.domains;
+    const NodeId home = homes[slot];
+    const NodeId twins_home = homes[1 - slot];
+    const bool twin_goes_home = detector_.healthy(twins_home) && domains.apart(home, twins_home) &&
+                                !domains.same_machine(twins_home, substitute);
+    const bool suits_twin =
+        !domains.same_machine(home, twin) && (domains.apart(home, twin) || !domains.apart(substitute, twin));
+    return detector_.healthy(home) && (suits_twin || twin_goes_home);
+  }
 
   void rehome(ModuleId module, Homes& homes, std::size_t slot, NodeId leaving) {
     const FailureDomains& domains = run_.domains;
@@ -118,6 +132,38 @@ class Rehoming {
   std::vector<double> work_;  // by node, of the copies that are at home there
 };
 
+// It is the only holder outside the zone of the two that stay, and no other node could be.
+bool is_last_in_second_zone(const RunContext& context, const FailureDetector& detector, ModuleId module,
+                            NodeId node) {
+  const FailureDomains& domains = context.run->domains;
+  const std::vector<NodeId> staying = context.placement.staying(module);
+  return !domains.spread(staying) && domains.apart(node, staying[0]) &&
+         std::ranges::all_of(detector.storing_apart_from(staying[0]),
+                             [&](NodeId other) { return other == node; });
+}
+
+// The first thing that has yet to happen before the node is free. Empty if there is none.
+std::string next_step_of_departure(const RunContext& context, const FailureDetector& detector, NodeId node) {
+  const Placement& placement = context.placement;
+  for (ModuleId module = 0; module < placement.holders.size(); ++module) {
+    if (placement.find(module, node) != nullptr || placement.reserve(module) == node ||
+        std::ranges::count(placement.homes(context.run->plan, module), node) > 0)
+      return "no node has taken over module " + context.run->model.part_name(module);
+    // Any node may have the old chunks that a holder still lacks.
+    for (const NodeId holder : placement.staying(module)) {
+      const CopyStatus* status = detector.status(module, holder);
+      if (status == nullptr || status->gap_from >= status->gap_to) continue;
+      return fmt::format("{} lacks old ticks of module {}", context.run->nodes[holder].name,
+                         context.run->model.part_name(module));
+    }
+  }
+  if (!members_are_whole(context, detector))
+    return "a member of the input log does not vote, or lacks old entries";
+  if (std::ranges::count(context.members, node) > 0)
+    return "no node has taken over its seat at the input log";
+  return context.progress.is_draining(node) ? "" : "the input log has not noted the drain";
+}
+
 }  // namespace
 
 entry::Place rehome_from_draining(const RunContext& context, const FailureDetector& detector) {
@@ -153,27 +199,38 @@ std::string obstacle_to_leaving(const RunContext& context, const FailureDetector
   }
   for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
     const auto can_store = [&](NodeId holder) { return holder == node || detector.can_store(holder); };
-    if (context.placement.find(module, node) != nullptr &&
-        !std::ranges::all_of(context.placement.staying(module), can_store))
-      return fmt::format("another holder of module {} has failed", context.run->model.part_name(module));
+    if (context.placement.find(module, node) == nullptr) continue;
+    const std::string name = context.run->model.part_name(module);
+    if (!std::ranges::all_of(context.placement.staying(module), can_store))
+      return fmt::format("another holder of module {} has failed", name);
+    if (is_last_in_second_zone(context, detector, module, node))
+      return fmt::format(
+          "no node can take over module {}, since none is in another zone than its other copies", name);
   }
   return Rehoming(context, detector, std::array{node}).obstacle;
 }
 
-bool has_departed(const RunContext& context, const FailureDetector& detector, NodeId node) {
-  const Placement& placement = context.placement;
-  for (ModuleId module = 0; module < placement.holders.size(); ++module) {
-    if (placement.find(module, node) != nullptr || placement.reserve(module) == node ||
-        std::ranges::count(placement.homes(context.run->plan, module), node) > 0)
-      return false;
-    // Any node may have the old chunks that a holder still lacks.
-    for (const NodeId holder : placement.staying(module)) {
-      const CopyStatus* status = detector.status(module, holder);
-      if (status != nullptr && status->gap_from < status->gap_to) return false;
+msg::Departure departure_of(const RunContext& context, const FailureDetector& detector, NodeId node) {
+  msg::Departure departure{.awaited = next_step_of_departure(context, detector, node)};
+  if (departure.awaited.empty()) return {.done = true};
+  departure.obstacle = obstacle_to_leaving(context, detector, node);
+  for (const NodeId member : context.members) {
+    if (detector.up(member)) departure.headway -= detector.report(member)->log_gap;
+  }
+  for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
+    const bool has_it = context.placement.find(module, node) != nullptr;
+    departure.headway -= has_it ? 1 : 0;
+    for (const Holder& holder : context.placement.holders[module]) {
+      const CopyStatus* status = detector.status(module, holder.node);
+      if (status == nullptr) continue;
+      if (status->gap_from < status->gap_to) departure.headway += status->gap_from;
+      departure.headway -= status->lists_lacking;
+      // Building a large module takes as long as it takes.
+      if (has_it && holder.computes && !status->live && detector.healthy(holder.node))
+        departure.awaited.clear();
     }
   }
-  return context.progress.is_draining(node) && std::ranges::count(context.members, node) == 0 &&
-         members_are_whole(context, detector);
+  return departure;
 }
 
 }  // namespace myelin

@@ -15,6 +15,6 @@ bool members_are_whole(const RunContext& context, const FailureDetector& detecto
 
 // Says what the node has that no other can take. Empty if there is nothing.
 std::string obstacle_to_leaving(const RunContext& context, const FailureDetector& detector, NodeId node);
-bool has_departed(const RunContext& context, const FailureDetector& detector, NodeId node);
+msg::Departure departure_of(const RunContext& context, const FailureDetector& detector, NodeId node);
 
 }  // namespace myelin

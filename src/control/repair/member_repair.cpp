@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "control/input_log/log_spread.h"
 #include "placement/delays.h"
 
 namespace myelin {
@@ -44,6 +45,14 @@ bool still_votes(const FailureDetector& detector, NodeId member) {
   return detector.up(member) && detector.report(member)->trouble.empty() && detector.report(member)->voting;
 }
 
+// It would come back and vote, whereas the loss of another member halts the log until a successor does. The
+// machine of a starved process keeps its connections, and takes what is sent over them.
+bool may_only_be_starved(const RunContext& context, const FailureDetector& detector, NodeId member) {
+  const msg::Report* own = detector.report(context.self);
+  return context.far_behind() && detector.unchanged_for(member) < kSeatKeptInOverload &&
+         (own == nullptr || std::ranges::count(own->unreached, member) == 0);
+}
+
 bool have_whole_log(const FailureDetector& detector, const std::vector<NodeId>& members) {
   return std::ranges::all_of(members, [&](NodeId member) {
     return still_votes(detector, member) && detector.report(member)->log_gap == 0;
@@ -65,8 +74,7 @@ std::optional<MemberChange> repair_members(const RunContext& context, const Fail
   const std::vector<NodeId> followers = members_but(context, context.self);
   for (const NodeId out : followers) {
     if (detector.trouble(out).empty() || still_votes(detector, out)) continue;
-    // It may only be starved, and until a successor votes, the loss of another member halts the log.
-    if (context.far_behind() && detector.unchanged_for(out) < kSeatKeptInOverload) continue;
+    if (may_only_be_starved(context, detector, out)) continue;
     const std::vector<NodeId> staying = members_but(context, out);
     const auto on_a_third_machine = [&](NodeId node) {
       return detector.healthy(node) &&
@@ -85,22 +93,43 @@ std::optional<MemberChange> repair_members(const RunContext& context, const Fail
   return std::nullopt;
 }
 
+std::optional<MemberChange> replace_lone_member(const RunContext& context, const FailureDetector& detector,
+                                                const std::vector<NodeId>& members) {
+  const NodeId lone = lone_member(context.run->domains, members);
+  // Nobody hears a new leader until the lone member has synced, not even that leader's own node.
+  const auto hears_none = [&](NodeId node) { return detector.trouble(node) == msg::kHearsNoLeader; };
+  const auto is_fit = [&](NodeId node) {
+    return !detector.missed(node) &&
+           (detector.can_store(node) || (hears_none(node) && hears_none(context.self)));
+  };
+  if (lone == kNoNode || lone == context.self || is_fit(lone)) return std::nullopt;
+  std::vector<NodeId> candidates;
+  for (NodeId node = 0; node < context.run->nodes.size(); ++node) {
+    if (context.run->domains.apart(context.self, node) && is_fit(node) && !detector.overdue(node) &&
+        !context.progress.is_draining(node))
+      candidates.push_back(node);
+  }
+  if (candidates.empty()) return std::nullopt;
+  return MemberChange{lone, best_successor(context, detector, lone, candidates)};
+}
+
 std::optional<MemberChange> unseat(const RunContext& context, const FailureDetector& detector,
                                    const SeatWatch& seats, NodeId out) {
   const std::vector<NodeId> staying = members_but(context, out);
   if (out == kNoNode || !detector.up(out) || !have_whole_log(detector, staying)) return std::nullopt;
   const FailureDomains& domains = context.run->domains;
+  const bool votes = detector.report(out)->voting;  // if not, any node is likely to do better
   const auto stalled = [&](NodeId node) { return detector.report(node)->usage.stages.stalled.nanos; };
   // If its disk is to blame, its own figure says nothing.
   const std::uint64_t most_stalled = std::max({stalled(out) / 2, stalled(staying[0]), stalled(staying[1])});
   std::vector<NodeId> candidates;
   for (NodeId node = 0; node < context.run->nodes.size(); ++node) {
     const auto shares_machine = [&](NodeId member) { return domains.same_machine(member, node); };
-    const bool is_free = !seats.had_a_seat(node) && !context.progress.is_draining(node);
+    const bool is_free = (!seats.had_a_seat(node) || !votes) && !context.progress.is_draining(node);
     const bool is_as_safe = domains.lost_with(node, staying) <= domains.lost_with(out, staying) &&
                             std::ranges::none_of(context.members, shares_machine);
     if (is_free && is_as_safe && detector.steady(node) && !detector.missed(node) &&
-        stalled(node) <= most_stalled)
+        (stalled(node) <= most_stalled || !votes))
       candidates.push_back(node);
   }
   if (candidates.empty()) return std::nullopt;

@@ -13,7 +13,11 @@ struct MemberChange {
 
 // Replaces a failed member, or else one that shares its zone with another while a zone has none.
 std::optional<MemberChange> repair_members(const RunContext& context, const FailureDetector& detector);
-// Replaces a follower that keeps stalling, if a node that is likely to do better keeps the zones as safe.
+// Replaces the one member outside the zone of the two others as soon as it is in doubt, since the run waits.
+std::optional<MemberChange> replace_lone_member(const RunContext& context, const FailureDetector& detector,
+                                                const std::vector<NodeId>& members);
+// Replaces a follower that keeps stalling or never catches up, if a node that is likely to do better keeps
+// the zones as safe.
 std::optional<MemberChange> unseat(const RunContext& context, const FailureDetector& detector,
                                    const SeatWatch& seats, NodeId out);
 

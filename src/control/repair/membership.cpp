@@ -43,8 +43,7 @@ bool Membership::is_short() const {
 void Membership::receive(NodeId from, const msg::Standing& standing) {
   standings_[from] = {standing, context_.now};
   if (!leads() || !standing.draining) return;
-  msg::Departure departure{.done = has_departed(context_, detector_, from)};
-  if (!departure.done) departure.obstacle = obstacle_to_leaving(context_, detector_, from);
+  msg::Departure departure = departure_of(context_, detector_, from);
   if (!departure.obstacle.empty()) obstructed_until_ = context_.now + kRecruitGap;
   context_.send(from, std::move(departure));
 }

@@ -89,8 +89,9 @@ class PlacementRepair {
         holders.push_back(extra);
     }
     const auto is_elsewhere = [&](NodeId node) { return run_.domains.apart(node, nodes_[0]); };
-    const auto whole_elsewhere =
-        std::ranges::find_if(nodes_, [&](NodeId node) { return is_elsewhere(node) && complete({node}, 0); });
+    const auto whole_elsewhere = std::ranges::find_if(nodes_, [&](NodeId node) {
+      return is_elsewhere(node) && !context_.progress.is_draining(node) && complete({node}, 0);
+    });
     for (const NodeId node : nodes_) {
       const bool for_its_zone = whole_elsewhere == nodes_.end()
                                     ? is_elsewhere(node) && detector_.can_store(node)
@@ -271,7 +272,9 @@ class PlacementRepair {
   void add_second_zone(std::vector<Holder>& holders) {
     std::vector<NodeId> storing;
     for (const Holder& holder : holders) {
-      if (detector_.can_store(holder.node)) storing.push_back(holder.node);
+      // A third holder that is being drained needs an heir as much as one that has failed.
+      const bool leaves = &holder > &holders[1] && context_.progress.is_draining(holder.node);
+      if (detector_.can_store(holder.node) && !leaves) storing.push_back(holder.node);
     }
     if (run_.domains.spread(storing) || !run_.domains.on_two_machines(storing)) return;
     const std::vector<NodeId> candidates = detector_.storing_apart_from(storing[0]);

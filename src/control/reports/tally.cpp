@@ -7,12 +7,18 @@
 namespace myelin {
 namespace {
 
+// A copy that has recomputed the tick untimed says nothing against one that has timed it.
+const BlockSummary* first_to_finish(std::span<const BlockSummary* const> copies, std::size_t index) {
+  return std::ranges::min(copies, {}, [&](const BlockSummary* copy) {
+    return copy->lateness_us[index] == kUntimed ? INT64_MAX : copy->lateness_us[index];
+  });
+}
+
 Timing first_timing(ModuleId module, std::span<const BlockSummary* const> copies) {
   Timing timing{module, copies.front()->from, std::vector<TickTiming>(copies.front()->lateness_us.size())};
   const BlockSummary* before = nullptr;
   for (std::size_t index = 0; TickTiming & tick : timing.ticks) {
-    const BlockSummary* first =
-        std::ranges::min(copies, {}, [&](const BlockSummary* copy) { return copy->lateness_us[index]; });
+    const BlockSummary* first = first_to_finish(copies, index);
     tick.lateness_us = first->lateness_us[index];
     // Where a copy was overtaken, the time was lost by whatever held that one up.
     const Holdups& holdups = before == nullptr || before->holdups.empty() ? first->holdups : before->holdups;
@@ -47,8 +53,7 @@ void add_module(const RunOptions& options, ModuleId module, std::span<const Bloc
   tally.lateness_us.resize(any.lateness_us.size(), kUntimed);
   std::int64_t latest_us = kUntimed;
   for (std::size_t index = 0; index < any.lateness_us.size(); ++index) {
-    std::int64_t lateness_us = INT64_MAX;
-    for (const BlockSummary* copy : copies) lateness_us = std::min(lateness_us, copy->lateness_us[index]);
+    const std::int64_t lateness_us = first_to_finish(copies, index)->lateness_us[index];
     tally.lateness_us[index] = std::max(tally.lateness_us[index], lateness_us);
     latest_us = std::max(latest_us, lateness_us);
   }

@@ -27,7 +27,7 @@ HWY_INLINE Floats middle(Floats conductance) { return conductance * splat(1.0F /
 
 // The adaptation's change over a step in which `v` has this mean.
 template <class Terms>
-HWY_INLINE Floats adapted(const Neurons& n, Floats mean, const Terms& term) {
+HWY_INLINE Floats adapted(const auto& n, Floats mean, const Terms& term) {
   return term(Term::kStepRate) * (term(Term::kCoupling) * mean - n.adaptation);
 }
 
@@ -51,7 +51,7 @@ HWY_INLINE Course with_fed(Floats mean, Floats early, Floats fed_mean, Floats fe
 }
 
 template <class Equations, class Terms>
-HWY_INLINE std::array<Course, 2> courses(const Neurons& n, const Terms& term) {
+HWY_INLINE std::array<Course, 2> courses(const auto& n, const Terms& term) {
   const Floats to_e = term(Term::kReversalE) - n.moving;
   const Floats to_i = term(Term::kReversalI) - n.moving;
   if constexpr (kHasAlpha<Equations>) {
@@ -67,7 +67,7 @@ HWY_INLINE std::array<Course, 2> courses(const Neurons& n, const Terms& term) {
 
 // The first two terms of the Magnus series. Returning a Drift would have the compiler copy it in scraps.
 template <class Equations, class Terms>
-HWY_INLINE void find_drift(const Neurons& n, const Terms& term, Drift& drift) {
+HWY_INLINE void find_drift(const auto& n, const Terms& term, Drift& drift) {
   const Floats v = n.moving;
   const Floats current = std::is_same_v<Equations, Adaptive>
                              ? n.current - (n.adaptation + splat(0.5F) * adapted(n, v, term))
@@ -90,23 +90,23 @@ HWY_INLINE void find_drift(const Neurons& n, const Terms& term, Drift& drift) {
 
 // A refractory neuron always counts as calm.
 template <class Terms>
-HWY_INLINE Mask settle_calm(Neurons& n, Floats next, Mask calm, const Terms& term) {
+HWY_INLINE Mask settle_calm(auto& n, Floats next, Mask calm, const Terms& term) {
   const Mask held = is_held(n.v);
   n.excitation *= term(Term::kStepDecayE);
   n.inhibition *= term(Term::kStepDecayI);
   n.v = hn::IfThenElse(held, counted_down(n.v, term(Term::kReset)), next);
+  n.v_remainder.keep_where(hn::Not(held));
   return hn::Or(held, calm);
 }
 
 // Both return which neurons are calm, and leave nonsense in the others.
 template <class Synapses, class Terms>
-HWY_INLINE Mask step_calm(ConductanceBased<Synapses> /*cell*/, Neurons& n, const Drift& d,
-                          const Terms& term) {
+HWY_INLINE Mask step_calm(ConductanceBased<Synapses> /*cell*/, auto& n, const Drift& d, const Terms& term) {
   if constexpr (std::is_same_v<Synapses, Alpha>) {
     n.alpha_excitation = n.alpha_excitation * term(Term::kStepDecayE) + n.excitation * term(Term::kStepFeedE);
     n.alpha_inhibition = n.alpha_inhibition * term(Term::kStepDecayI) + n.inhibition * term(Term::kStepFeedI);
   }
-  const Floats next = n.moving + d.change;
+  const Floats next = n.v_remainder.add(n.moving, d.change);
   const Mask below = hn::Max(n.moving, next) + d.swing < term(Term::kThreshold);
   return settle_calm(n, next, hn::And(below, d.conductance <= term(Term::kMostCalm)), term);
 }
@@ -121,14 +121,15 @@ HWY_INLINE void find_growth(const Terms& term, Drift& d) {
 
 // The exponential current's own feedback makes a growth of g into -log(1 - g).
 template <class Terms>
-HWY_INLINE Mask step_calm(Adaptive /*cell*/, Neurons& n, const Drift& d, const Terms& term) {
+HWY_INLINE Mask step_calm(Adaptive /*cell*/, auto& n, const Drift& d, const Terms& term) {
   const Floats v = n.moving;
   const Floats growth = d.growth;
   const Floats upswing =
       growth * term(Term::kWidth) * ((growth * splat(0.4F) + middle(d.conductance)) * growth + splat(1));
-  n.adaptation += adapted(n, hn::IfThenElse(is_held(n.v), v, d.mean + upswing * splat(0.5F)), term);
+  n.adaptation = n.adaptation_remainder.add(
+      n.adaptation, adapted(n, hn::IfThenElse(is_held(n.v), v, d.mean + upswing * splat(0.5F)), term));
 
-  const Floats next = v + d.change + upswing;
+  const Floats next = n.v_remainder.add(n.v_remainder.add(v, d.change), upswing);
   // One sample of the exponential does not do for a path over many widths, unless all of it is far below.
   const Mask short_path = (hn::Abs(d.change) + d.swing) * term(Term::kSharpness) <= splat(3);
   const Mask below =

@@ -15,6 +15,28 @@
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
+// Adds to a variable. If it `kKeeps` what rounding leaves out, that is Kahan's summation.
+template <bool kKeeps>
+struct Remainder {
+  HWY_INLINE Floats add(Floats variable, Floats change) { return variable + change; }
+  HWY_INLINE void keep_where(Mask /*is_the_sum*/) {}
+};
+
+template <>
+struct Remainder<true> {
+  HWY_INLINE Floats add(Floats variable, Floats change) {
+    const Floats due = change + value;
+    const Floats sum = variable + due;
+    value = due - (sum - variable);
+    return sum;
+  }
+  // Elsewhere the variable has been given another value.
+  HWY_INLINE void keep_where(Mask is_the_sum) { value = hn::IfThenElseZero(is_the_sum, value); }
+
+  Floats value;
+};
+
+template <bool kKeeps>
 struct Neurons {
   Floats v;
   Floats excitation;
@@ -28,6 +50,8 @@ struct Neurons {
   // Of alpha synapses, which the two inputs above feed.
   Floats alpha_excitation;
   Floats alpha_inhibition;
+  [[no_unique_address]] Remainder<kKeeps> v_remainder;
+  [[no_unique_address]] Remainder<kKeeps> adaptation_remainder;
 };
 
 HWY_INLINE Mask is_held(Floats v) {
@@ -43,22 +67,25 @@ HWY_INLINE Floats counted_down(Floats countdown, Floats reset) {
 // Under a drive of no more than the rheobase, `v` only approaches the threshold. If `next` has reached it all
 // the same, that was rounding, and `v` stays where it was.
 template <class Terms>
-HWY_INLINE Floats short_of_threshold(Floats v, Floats next, Floats drive, const Terms& term) {
+HWY_INLINE Floats short_of_threshold(auto& n, Floats v, Floats next, Floats drive, const Terms& term) {
   const Mask rounded = hn::And(drive <= term(Term::kRheobase), next >= term(Term::kThreshold));
-  return hn::IfThenElse(hn::And(rounded, v < next), v, next);
+  const Mask stays = hn::And(rounded, v < next);
+  n.v_remainder.keep_where(hn::Not(stays));
+  return hn::IfThenElse(stays, v, next);
 }
 
 // Takes `next` as the potential of the neurons that are not refractory, and tests it.
 template <class Terms>
-HWY_INLINE Mask settle(Neurons& n, Floats next, const Terms& term) {
+HWY_INLINE Mask settle(auto& n, Floats next, const Terms& term) {
   const Mask held = is_held(n.v);
   const Mask fired = hn::AndNot(held, next >= term(Term::kThreshold));
   n.v = hn::IfThenElse(held, counted_down(n.v, term(Term::kReset)),
                        hn::IfThenElse(fired, term(Term::kAfterSpike), next));
+  n.v_remainder.keep_where(hn::Not(hn::Or(held, fired)));
   return fired;
 }
 
-HWY_INLINE Floats take_jump(Neurons& n) {
+HWY_INLINE Floats take_jump(auto& n) {
   const Floats jump = n.excitation - n.inhibition;
   n.excitation = n.inhibition = splat(0);
   return jump;
@@ -79,27 +106,28 @@ HWY_INLINE Floats decayed(Floats value, Floats share) {
 // Settles a current-based cell after a step. A fine step's small changes are summed first, so that
 // the large value is rounded only once.
 template <bool kFine, class Terms>
-HWY_INLINE Mask leak_and_settle(Neurons& n, Floats synaptic, const Terms& term) {
+HWY_INLINE Mask leak_and_settle(auto& n, Floats synaptic, const Terms& term) {
   const Floats leak = n.v * term(Term::kLeak);
   const Floats injected = n.current * term(Term::kGain);
-  const Floats next = kFine ? n.v + (injected - leak + synaptic) : leak + injected + synaptic;
+  const Floats next = kFine ? n.v_remainder.add(n.v, injected - leak + synaptic) : leak + injected + synaptic;
   const Mask held = is_held(n.v);
   const Mask crosses = hn::AndNot(held, next >= term(Term::kThreshold));
   // In so short a step, few vectors have a spike.
   if (kFine && HWY_LIKELY(hn::AllFalse(kFloat, crosses))) {
     n.v = hn::IfThenElse(held, counted_down(n.v, term(Term::kReset)), next);
+    n.v_remainder.keep_where(hn::Not(held));
     return crosses;
   }
   const Floats drive = injected + synaptic;
   // Hardly any crossing is from rounding.
   if (HWY_LIKELY(hn::AllFalse(kFloat, hn::And(crosses, drive <= term(Term::kRheobase)))))
     return settle(n, next, term);
-  return settle(n, short_of_threshold(n.v, next, drive, term), term);
+  return settle(n, short_of_threshold(n, n.v, next, drive, term), term);
 }
 
 struct Exponential {
   template <bool kFine = false, class Terms>
-  static HWY_INLINE Effects step(Neurons& n, const Terms& term) {
+  static HWY_INLINE Effects step(auto& n, const Terms& term) {
     const Effects effects = {n.excitation * term(Term::kEffectE), n.inhibition * term(Term::kEffectI)};
     n.excitation = decayed<kFine>(n.excitation, term(Term::kDecayE));
     n.inhibition = decayed<kFine>(n.inhibition, term(Term::kDecayI));
@@ -109,7 +137,7 @@ struct Exponential {
 
 struct Alpha {
   template <bool kFine = false, class Terms>
-  static HWY_INLINE Effects step(Neurons& n, const Terms& term) {
+  static HWY_INLINE Effects step(auto& n, const Terms& term) {
     const Effects effects = {
         n.alpha_excitation * term(Term::kEffectE) + n.excitation * term(Term::kFedEffectE),
         n.alpha_inhibition * term(Term::kEffectI) + n.inhibition * term(Term::kFedEffectI)};
@@ -129,7 +157,7 @@ struct CurrentBased {
   static constexpr int kSubsteps = 0;
 
   template <class Terms>
-  static HWY_INLINE Mask finish(Neurons& n, const Terms& term) {
+  static HWY_INLINE Mask finish(auto& n, const Terms& term) {
     const Effects effects = Synapses::template step<kFine>(n, term);
     return leak_and_settle<kFine>(n, effects.excitation - effects.inhibition, term);
   }
@@ -141,7 +169,7 @@ struct CurrDelta {
   static constexpr int kSubsteps = 0;
 
   template <class Terms>
-  static HWY_INLINE Mask finish(Neurons& n, const Terms& term) {
+  static HWY_INLINE Mask finish(auto& n, const Terms& term) {
     const Floats jump = take_jump(n);
     return leak_and_settle<kFine>(n, jump, term);
   }
@@ -151,13 +179,15 @@ struct Izhikevich {
   static constexpr int kSubsteps = 0;
 
   template <class Terms>
-  static HWY_INLINE Mask finish(Neurons& n, const Terms& term) {
+  static HWY_INLINE Mask finish(auto& n, const Terms& term) {
     const Floats slope =
         (splat(0.04F) * n.v + splat(5)) * n.v + splat(140) - n.adaptation + n.current * splat(1000);
-    const Floats v = n.v + slope * term(Term::kGain) + take_jump(n);
-    const Floats u = n.adaptation + term(Term::kRate) * (term(Term::kCoupling) * n.v - n.adaptation);
+    const Floats v = n.v_remainder.add(n.v, slope * term(Term::kGain)) + take_jump(n);
+    const Floats u = n.adaptation_remainder.add(
+        n.adaptation, term(Term::kRate) * (term(Term::kCoupling) * n.v - n.adaptation));
     const Mask fired = v >= splat(30);
     n.v = hn::IfThenElse(fired, term(Term::kReset), v);
+    n.v_remainder.keep_where(hn::Not(fired));
     n.adaptation = hn::IfThenElse(fired, u + term(Term::kJump), u);
     return fired;
   }
@@ -172,7 +202,7 @@ struct Membrane {
 };
 
 template <class Synapses, class Terms>
-HWY_INLINE Membrane next_substep(Neurons& n, const Terms& term) {
+HWY_INLINE Membrane next_substep(auto& n, const Terms& term) {
   const auto [excitation, inhibition] = Synapses::step(n, term);
   return {excitation * term(Term::kReversalE) + inhibition * term(Term::kReversalI) + n.current,
           excitation + inhibition + term(Term::kLeak)};
@@ -189,19 +219,19 @@ struct ConductanceBased {
   static constexpr int kSubsteps = std::is_same_v<Synapses, Alpha> ? kAlphaSubsteps : kConductanceSubsteps;
 
   template <class Terms>
-  static HWY_INLINE void substep(Neurons& n, const Terms& term) {
+  static HWY_INLINE void substep(auto& n, const Terms& term) {
     const Membrane membrane = next_substep<Synapses>(n, term);
     // As in NEST, above the threshold `v` moves as it would at the threshold.
     const Floats capped = hn::Min(n.moving, term(Term::kThreshold));
     const Floats step = membrane.current_at(capped) * term(Term::kGain) + (n.moving - capped);
     const Mask stays_above = hn::And(n.moving > capped, step > splat(0));
-    const Floats next =
-        capped + hn::IfThenElse(stays_above, step, step * relaxed(membrane.conductance * term(Term::kGain)));
-    n.moving = short_of_threshold(n.moving, next, membrane.current_at(term(Term::kThreshold)), term);
+    const Floats next = n.v_remainder.add(
+        capped, hn::IfThenElse(stays_above, step, step * relaxed(membrane.conductance * term(Term::kGain))));
+    n.moving = short_of_threshold(n, n.moving, next, membrane.current_at(term(Term::kThreshold)), term);
   }
 
   template <class Terms>
-  static HWY_INLINE Mask finish(Neurons& n, const Terms& term) {
+  static HWY_INLINE Mask finish(auto& n, const Terms& term) {
     return settle(n, n.moving, term);
   }
 };
@@ -234,22 +264,25 @@ struct Adaptive {
   static constexpr int kSubsteps = kAdaptiveSubsteps;
 
   template <class Terms>
-  static HWY_INLINE void substep(Neurons& n, const Terms& term) {
+  static HWY_INLINE void substep(auto& n, const Terms& term) {
     const Floats peak = term(Term::kThreshold);
     const Floats reset = term(Term::kReset);
     const Mask refractory = is_held(term(Term::kAfterSpike));
     const Membrane membrane = next_substep<Exponential>(n, term);
     const Floats v = n.moving;
     // Going first makes up for taking `v` from the start of the substep.
-    n.adaptation += term(Term::kRate) * (term(Term::kCoupling) * v - n.adaptation);
+    n.adaptation = n.adaptation_remainder.add(n.adaptation,
+                                              term(Term::kRate) * (term(Term::kCoupling) * v - n.adaptation));
     const Rise rise = adaptive_rise(v, n.upswing, n.adaptation, membrane, term(Term::kGain), term);
-    const Floats risen = short_of_threshold(v, v + rise.size, membrane.current_at(peak) - n.adaptation, term);
+    const Floats risen = short_of_threshold(n, v, n.v_remainder.add(v, rise.size),
+                                            membrane.current_at(peak) - n.adaptation, term);
     // A second spike waits at the peak for the next step.
     const Floats next = hn::IfThenElse(rise.growth >= splat(1), peak, hn::Min(risen, peak));
     const Mask fires = hn::AndNot(n.fired, next >= peak);
     n.fired = hn::Or(n.fired, fires);
     n.moving = hn::IfThenElse(fires, hn::Min(reset, peak),
                               hn::IfThenElse(hn::And(n.fired, refractory), reset, next));
+    n.v_remainder.keep_where(n.moving == risen);
     n.adaptation = hn::IfThenElse(fires, n.adaptation + term(Term::kJump), n.adaptation);
     // The first test is the same for most populations throughout, and spares them the second's wrong guesses.
     if (hn::AllTrue(kFloat, refractory) || hn::AllFalse(kFloat, fires)) return;
@@ -263,7 +296,7 @@ struct Adaptive {
   }
 
   template <class Terms>
-  static HWY_INLINE Mask finish(Neurons& n, const Terms& term) {
+  static HWY_INLINE Mask finish(auto& n, const Terms& term) {
     const Mask becomes_held = hn::And(n.fired, is_held(term(Term::kAfterSpike)));
     n.v = hn::IfThenElse(becomes_held, term(Term::kAfterSpike), n.moving);
     return n.fired;

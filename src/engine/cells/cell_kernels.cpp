@@ -19,7 +19,7 @@ namespace myelin::engine::HWY_NAMESPACE {
 inline constexpr std::uint32_t kTileVectors = 16;
 
 // One population's state and terms.
-template <class Equations, bool kVaries>
+template <class Equations, bool kKeeps, bool kVaries>
 class Cells {
  public:
   HWY_INLINE Cells(const CellGroup& group, Column currents, CellState& state)
@@ -29,6 +29,8 @@ class Cells {
         adaptation_(kAdapts ? state.adaptation() : nullptr),
         alpha_excitation_(state.alpha(false)),
         alpha_inhibition_(state.alpha(true)),
+        v_remainder_(kKeeps ? state.remainder(false) : nullptr),
+        adaptation_remainder_(kKeeps && kAdapts ? state.remainder(true) : nullptr),
         currents_(currents),
         columns_(group.terms),
         shared_(group.shared) {}
@@ -40,18 +42,21 @@ class Cells {
                MYELIN_INLINE { return kVaries ? read(columns_[name]) : splat(shared_[name]); };
   }
   template <class Read>
-  HWY_INLINE Neurons load(const Read& read) const {
+  HWY_INLINE Neurons<kKeeps> load(const Read& read) const {
     const Floats v = read(v_);
-    return {v,
-            read(excitation_),
-            read(inhibition_),
-            kAdapts ? read(adaptation_) : splat(0),
-            read(currents_),
-            hn::IfThenElse(is_held(v), terms(read)(Term::kReset), v),
-            hn::FirstN(kFloat, 0),
-            splat(0),
-            kHasAlpha<Equations> ? read(alpha_excitation_) : splat(0),
-            kHasAlpha<Equations> ? read(alpha_inhibition_) : splat(0)};
+    Neurons<kKeeps> n{v,
+                      read(excitation_),
+                      read(inhibition_),
+                      kAdapts ? read(adaptation_) : splat(0),
+                      read(currents_),
+                      hn::IfThenElse(is_held(v), terms(read)(Term::kReset), v),
+                      hn::FirstN(kFloat, 0),
+                      splat(0),
+                      kHasAlpha<Equations> ? read(alpha_excitation_) : splat(0),
+                      kHasAlpha<Equations> ? read(alpha_inhibition_) : splat(0)};
+    if constexpr (kKeeps) n.v_remainder.value = read(v_remainder_);
+    if constexpr (kKeeps && kAdapts) n.adaptation_remainder.value = read(adaptation_remainder_);
+    return n;
   }
   HWY_INLINE void prefetch_ahead(std::size_t slot) const {
     ahead_(v_ + slot);
@@ -62,21 +67,25 @@ class Cells {
       ahead_(alpha_excitation_ + slot);
       ahead_(alpha_inhibition_ + slot);
     }
+    if constexpr (kKeeps) ahead_(v_remainder_ + slot);
+    if constexpr (kKeeps && kAdapts) ahead_(adaptation_remainder_ + slot);
     ahead_(currents_.at(slot));
   }
   template <class Write>
-  HWY_INLINE void store(const Neurons& n, const Write& write) const {
+  HWY_INLINE void store(const Neurons<kKeeps>& n, const Write& write) const {
     write(n.v, v_);
     write(n.excitation, excitation_);
     write(n.inhibition, inhibition_);
     if constexpr (kAdapts) write(n.adaptation, adaptation_);
+    if constexpr (kKeeps) write(n.v_remainder.value, v_remainder_);
+    if constexpr (kKeeps && kAdapts) write(n.adaptation_remainder.value, adaptation_remainder_);
     if constexpr (kHasAlpha<Equations>) {
       write(n.alpha_excitation, alpha_excitation_);
       write(n.alpha_inhibition, alpha_inhibition_);
     }
   }
   template <class Lanes>
-  HWY_INLINE void store(const Neurons& n, std::size_t slot, const Lanes& lanes) const {
+  HWY_INLINE void store(const Neurons<kKeeps>& n, std::size_t slot, const Lanes& lanes) const {
     store(n, [&](Floats values, float* array) MYELIN_INLINE { lanes.store(values, array + slot); });
   }
 
@@ -90,6 +99,8 @@ class Cells {
   float* adaptation_;
   float* alpha_excitation_;
   float* alpha_inhibition_;
+  float* v_remainder_;
+  float* adaptation_remainder_;
   Column currents_;
   Terms<Column> columns_;
   Terms<float> shared_;
@@ -112,15 +123,15 @@ struct Scattered {
 };
 
 // Advances the slots in a list by substeps, and leaves in it the neurons that fire.
-template <class Equations, bool kVaries>
+template <class Equations, bool kKeeps, bool kVaries>
 HWY_NOINLINE NeuronId* take_substeps(const CellGroup& group, Column currents, CellState& state,
                                      std::span<std::uint32_t> list) {
   struct Gathered {
     Ints slots;
-    Neurons neurons;
+    Neurons<kKeeps> neurons;
     Terms<Floats> terms;
   };
-  Cells<Equations, kVaries> cells(group, currents, state);
+  Cells<Equations, kKeeps, kVaries> cells(group, currents, state);
   const auto terms_of = [&](const Gathered& vector) MYELIN_INLINE {
     return [&](Term name)
                MYELIN_INLINE { return kVaries ? vector.terms[name] : cells.terms(Adjacent{})(name); };
@@ -166,10 +177,10 @@ HWY_NOINLINE NeuronId* take_substeps(const CellGroup& group, Column currents, Ce
 }
 
 // Advances the calm neurons, and lists the slots of the others.
-template <class Equations, bool kVaries>
+template <class Equations, bool kKeeps, bool kVaries>
 HWY_NOINLINE std::uint32_t* advance_calm(const CellGroup& group, NeuronRange slots, Column currents,
                                          CellState& state, std::uint32_t* list) {
-  Cells<Equations, kVaries> cells(group, currents, state);
+  Cells<Equations, kKeeps, kVaries> cells(group, currents, state);
   Drift drifts[kTileVectors];
   Marks::Room room;
   Marks restless(slots, room);
@@ -185,7 +196,7 @@ HWY_NOINLINE std::uint32_t* advance_calm(const CellGroup& group, NeuronRange slo
       find_growth(cells.terms(Adjacent{slot}), *drift++);
     drift = drifts;
     for_each_vector_by_lines(tile, [&](std::size_t slot, const auto& lanes) MYELIN_INLINE {
-      Neurons n = cells.load(Adjacent{slot});
+      Neurons<kKeeps> n = cells.load(Adjacent{slot});
       if (lanes.kPrefetches) cells.prefetch_ahead(slot);
       const Mask calm = step_calm(Equations(), n, *drift++, cells.terms(Adjacent{slot}));
       cells.store(n, slot, Partial{lanes.within(calm)});
@@ -195,20 +206,21 @@ HWY_NOINLINE std::uint32_t* advance_calm(const CellGroup& group, NeuronRange slo
   return restless.list(0, list);
 }
 
-template <class Equations, bool kVaries>
+template <class Equations, bool kKeeps, bool kVaries>
 HWY_NOINLINE NeuronId* advance_range(const CellGroup& group, NeuronRange slots, Column currents,
                                      CellState& state, NeuronId* fired) {
   if constexpr (Equations::kSubsteps > 0) {
-    const std::span list(fired, advance_calm<Equations, kVaries>(group, slots, currents, state, fired));
-    return list.empty() ? fired : take_substeps<Equations, kVaries>(group, currents, state, list);
+    const std::span list(fired,
+                         advance_calm<Equations, kKeeps, kVaries>(group, slots, currents, state, fired));
+    return list.empty() ? fired : take_substeps<Equations, kKeeps, kVaries>(group, currents, state, list);
   } else {
-    Cells<Equations, kVaries> cells(group, currents, state);
+    Cells<Equations, kKeeps, kVaries> cells(group, currents, state);
     const NeuronId slot_to_neuron = group.first_neuron - group.slots.first;
     constexpr bool kSeldom = requires { requires Equations::kFiresSeldom; };
     Marks::Room room;
     Marks marks(slots, room);
     for_each_vector_by_lines(slots, [&](std::size_t slot, const auto& lanes) MYELIN_INLINE {
-      Neurons n = cells.load(Adjacent{slot});
+      Neurons<kKeeps> n = cells.load(Adjacent{slot});
       if (lanes.kPrefetches) cells.prefetch_ahead(slot);
       const Mask spikes = lanes.within(Equations::finish(n, cells.terms(Adjacent{slot})));
       cells.store(n, slot, lanes);
@@ -222,27 +234,29 @@ HWY_NOINLINE NeuronId* advance_range(const CellGroup& group, NeuronRange slots, 
   }
 }
 
-template <class Equations>
-constexpr std::array kAdvance = {advance_range<Equations, false>, advance_range<Equations, true>};
+template <class Equations, bool kKeeps>
+constexpr std::array kAdvance = {advance_range<Equations, kKeeps, false>,
+                                 advance_range<Equations, kKeeps, true>};
 
-using Kernels = std::remove_const_t<decltype(kAdvance<Izhikevich>)>;
+using Kernels = std::remove_const_t<decltype(kAdvance<Izhikevich, false>)>;
 
 // In the order of Cell. Spike sources have none.
-template <bool kFine>
-constexpr std::array kByCell = {kAdvance<CurrentBased<Exponential, kFine>>,
-                                kAdvance<CurrDelta<kFine>>,
-                                kAdvance<ConductanceBased<Exponential>>,
-                                kAdvance<Adaptive>,
-                                kAdvance<Izhikevich>,
+template <bool kFine, bool kKeeps>
+constexpr std::array kByCell = {kAdvance<CurrentBased<Exponential, kFine>, kKeeps>,
+                                kAdvance<CurrDelta<kFine>, kKeeps>,
+                                kAdvance<ConductanceBased<Exponential>, kKeeps>,
+                                kAdvance<Adaptive, kKeeps>,
+                                kAdvance<Izhikevich, kKeeps>,
                                 Kernels{},
                                 Kernels{},
-                                kAdvance<CurrentBased<Alpha, kFine>>,
-                                kAdvance<ConductanceBased<Alpha>>};
+                                kAdvance<CurrentBased<Alpha, kFine>, kKeeps>,
+                                kAdvance<ConductanceBased<Alpha>, kKeeps>};
 
 NeuronId* advance(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
                   NeuronId* fired) {
+  const auto& fine = group.keeps_remainders ? kByCell<true, true> : kByCell<true, false>;
   const Kernels& kernels =
-      (group.steps > 1 ? kByCell<true> : kByCell<false>)[static_cast<std::size_t>(group.cell)];
+      (group.has_fine_steps() ? fine : kByCell<false, false>)[static_cast<std::size_t>(group.cell)];
   return kernels[group.varies ? 1 : 0](group, slots, currents, state, fired);
 }
 

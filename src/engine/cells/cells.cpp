@@ -24,15 +24,38 @@ bool adapts(Cell cell) {
 
 bool has_alpha(Cell cell) { return spec_of(cell).synapse == SynapseKind::kAlpha; }
 
-std::size_t arrays_of(const ModuleSpec& module, bool settable) {
-  const auto any = [&](auto has) { return std::ranges::any_of(module.populations, has, &Population::cell); };
-  std::size_t arrays = 3 + (any(adapts) ? 1 : 0) + (any(has_alpha) ? 2 : 0);
+// A variable stalls short of its goal by half a rounding times the steps in its time constant. At a step of 1
+// ms that is too little to pay an array for, unless the cell is unusually slow.
+bool keeps_remainders(const Population& population, std::uint32_t steps, std::uint32_t numerics) {
+  if (numerics < 4 || population.own || is_source(population.cell)) return false;
+  const auto exceeds = [&](const char* name, double most) {
+    const auto given = population.params.find(name);
+    return given != population.params.end() && std::max(given->second.a, given->second.b) > most;
+  };
+  return steps > 1 || exceeds("tau_m", 50) || exceeds("tau_w", 500);
+}
+
+std::size_t first_remainder_of(const ModuleSpec& module) {
+  return std::ranges::any_of(module.populations, adapts, &Population::cell) ? 4 : 3;
+}
+
+std::size_t arrays_of(const ModuleSpec& module, bool settable, std::uint32_t numerics) {
+  std::size_t remainders = 0;
+  std::size_t own = 0;
   for (const Population& population : module.populations) {
+    if (keeps_remainders(population, module.steps, numerics))
+      remainders = std::max<std::size_t>(remainders, adapts(population.cell) ? 2 : 1);
     if (population.own)
-      arrays =
-          std::max<std::size_t>(arrays, step_of_population(population, module.steps, settable).state_size());
+      own = std::max<std::size_t>(own,
+                                  step_of_population(population, module.steps, settable, numerics).arrays());
   }
-  return arrays;
+  const std::size_t alphas = std::ranges::any_of(module.populations, has_alpha, &Population::cell) ? 2 : 0;
+  return std::max(first_remainder_of(module) + remainders + alphas, own);
+}
+
+// NEST first takes it to the nearest microsecond. The half is for steps that are no whole microseconds.
+Step refractory_steps(double ms, std::uint32_t steps) {
+  return static_cast<Step>(std::ceil((std::floor(ms * 1000 + 0.5) - 0.5) * steps / 1000));
 }
 
 std::size_t most_receptors(const ModuleSpec& module) {
@@ -61,6 +84,7 @@ class TermWriter {
     }(in_steps(names)...);
   }
   std::uint32_t steps() const { return group_.steps; }
+  const CellGroup& group() const { return group_; }
   void copy(Term term, const char* name) const { set(term, std::identity(), name); }
   void above_rest(Term term, const char* name) const { set(term, std::minus(), name, "v_rest"); }
   // Before numerics 3, rounding could carry a cell at its rheobase onto the threshold.
@@ -133,7 +157,8 @@ void set_reset(const TermWriter& terms) {
   terms.copy(Term::kRest, "v_rest");
   terms.above_rest(Term::kReset, "v_reset");
   const auto after_spike = [&](double refractory, double reset, double rest) {
-    const auto steps = static_cast<std::int32_t>(steps_covering(refractory, terms.steps()));
+    const auto rounding = terms.group().numerics >= 4 ? refractory_steps : steps_covering;
+    const auto steps = static_cast<std::int32_t>(rounding(refractory, terms.steps()));
     return steps == 0 ? static_cast<float>(reset - rest) : std::bit_cast<float>(kHeld + steps);
   };
   terms.set(Term::kAfterSpike, after_spike, "tau_refrac", "v_reset", "v_rest");
@@ -142,7 +167,7 @@ void set_reset(const TermWriter& terms) {
 void set_current_based(const TermWriter& terms, SynapseKind synapse) {
   set_reset(terms);
   terms.above_rest(Term::kThreshold, "v_thresh");
-  const auto decay = terms.steps() == 1 ? step_decay : step_loss;
+  const auto decay = terms.group().has_fine_steps() ? step_loss : step_decay;
   terms.set(Term::kLeak, decay, "tau_m");
   terms.set(Term::kGain, step_effect, "tau_m", "cm");
   const auto rheobase = [](double tau, double threshold, double rest) {
@@ -312,8 +337,10 @@ std::size_t stride_for(std::size_t slots) { return round_up(slots, 1024) + 256; 
 
 }  // namespace
 
-CellState::CellState(const ModuleSpec& module, const SlotLayout& layout, bool settable)
-    : arrays_(arrays_of(module, settable)),
+CellState::CellState(const ModuleSpec& module, const SlotLayout& layout, bool settable,
+                     std::uint32_t numerics)
+    : first_remainder_(first_remainder_of(module)),
+      arrays_(arrays_of(module, settable, numerics)),
       stride_(stride_for(layout.slots())),
       values_((arrays_ + most_receptors(module)) * stride_) {
   for (std::size_t index = 0; index < module.populations.size(); ++index) {
@@ -324,6 +351,7 @@ CellState::CellState(const ModuleSpec& module, const SlotLayout& layout, bool se
 
 CellState::CellState(const CellState& whole, NeuronRange slots)
     : own_(whole.own_),
+      first_remainder_(whole.first_remainder_),
       arrays_(whole.arrays_),
       origin_(round_down(slots.first, kLanes)),
       stride_(stride_for(slots.last - origin_ + 512)),  // with room for the processor to prefetch
@@ -368,6 +396,7 @@ CellGroup build_cells(const Model& model, ModuleId module, std::uint32_t populat
   const Parameters parameters(model, module, population, layout.own_neurons());
   CellGroup group{spec.cell, layout.own_among(layout.slots_of_population(population)),
                   overlap(spec.neurons, layout.own_neurons()).first, numerics, model.modules[module].steps};
+  group.keeps_remainders = keeps_remainders(spec, group.steps, numerics);
   if (spec.own) {
     group.own = std::make_shared<OwnCells>(model, module, population, group);
     TermWriter(parameters, group, {}).set(Term::kOffset, [] { return 0.0; });

@@ -31,7 +31,8 @@ constexpr int substeps_in_step(int in_tick, std::uint32_t steps) {
 class CellState {
  public:
   // `settable` says whether the module takes interventions.
-  CellState(const ModuleSpec& module, const SlotLayout& layout, bool settable = false);
+  CellState(const ModuleSpec& module, const SlotLayout& layout, bool settable = false,
+            std::uint32_t numerics = kNumericsVersion);
   // Zero arrays of the same kinds, for only some of the slots.
   CellState(const CellState& whole, NeuronRange slots);
 
@@ -48,6 +49,8 @@ class CellState {
   // `u` or `w`, if any of the module's cells has one.
   float* adaptation() { return array(3); }
   const float* adaptation() const { return array(3); }
+  // What rounding has left out of `v` or of the adaptation, in cells that keep that.
+  float* remainder(bool of_adaptation) { return array(first_remainder_ + (of_adaptation ? 1 : 0)); }
 
   // What own cells' receptors get in a step. It is zero between steps, and so is not among arrays().
   float* arrivals(std::size_t receptor) { return array(arrays_ + receptor); }
@@ -84,6 +87,7 @@ class CellState {
                                      bool inhibitory, std::span<Inlet> room);
 
   std::vector<Own> own_;  // the populations of own cells
+  std::size_t first_remainder_;
   std::size_t arrays_;
   std::size_t origin_ = 0;  // the slot of each array's first value
   std::size_t stride_;
@@ -149,12 +153,14 @@ struct Terms {
 };
 
 // One value for each slot of a range, or one for all. Either way a vector can be loaded from at().
-struct Column {
-  const float* values = nullptr;
+template <class Number>
+struct ColumnOf {
+  const Number* values = nullptr;
   std::uint32_t origin = 0;  // the slot of the first value
   std::uint32_t mask = 0;    // all ones if they vary
-  const float* at(std::uint32_t slot) const { return values + ((slot - origin) & mask); }
+  const Number* at(std::uint32_t slot) const { return values + ((slot - origin) & mask); }
 };
+using Column = ColumnOf<float>;
 
 class OwnCells;
 
@@ -165,12 +171,15 @@ struct CellGroup {
   NeuronId first_neuron = 0;
   std::uint32_t numerics = kNumericsVersion;
   std::uint32_t steps = 1;  // in a tick
-  bool varies = false;      // whether any term but the offset differs between neurons
+  bool keeps_remainders = false;
+  bool varies = false;  // whether any term but the offset differs between neurons
   Terms<Column> terms;
   Terms<float> shared{};  // each term's first value
   Terms<Buffer<float>> storage;
   std::shared_ptr<OwnCells> own;  // for own cells, whose only term is an offset of 0
 
+  // Whether a step is short beside its time constants.
+  bool has_fine_steps() const { return steps > 1 || keeps_remainders; }
   // In the units of the model file.
   float potential(const CellState& state, std::uint32_t slot) const;
   bool is_refractory(const CellState& state, std::uint32_t slot) const;

@@ -24,6 +24,11 @@ std::size_t pieces_for(Cost cost, Cost least, unsigned threads) {
   return std::clamp<Cost>(cost / least, 1, rounds * threads);
 }
 
+NeuronRange own_vectors(const SlotLayout& layout) {
+  return {layout.own_slots().first / kLanes * kLanes,
+          (layout.own_slots().last + kLanes - 1) / kLanes * kLanes};
+}
+
 }  // namespace
 
 Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<const NeuronRange> slices,
@@ -35,6 +40,7 @@ Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<c
       own_threads_(own_threads) {
   for (InputChannel& channel : channels_.channels()) {
     for (Route& route : channel.routes) {
+      route.narrow_to(own_vectors(layout_));
       inflows_.push_back({route, route.bundle(), route.history(), route.lifetime(),
                           static_cast<std::uint32_t>(inflows_.size()), channel.shift_of(route.bundle()),
                           route.locating_cost()});
@@ -71,8 +77,7 @@ void Delivery::lay_windows() {
                              [](const Window* window) { return window->slots.size(); });
   }
   // A part drops the synapses onto other parts, if that spares enough adds.
-  const NeuronRange own = {layout_.own_slots().first / kLanes * kLanes,
-                           (layout_.own_slots().last + kLanes - 1) / kLanes * kLanes};
+  const NeuronRange own = own_vectors(layout_);
   for (Window& window : windows_) {
     const auto is_narrowed = [&](const Strip& strip) {
       return inflows_[strip.inflow].bundle.stored.narrowed;

@@ -47,6 +47,15 @@ Route::Route(const Bundle& bundle, const History& history, Step lag, unsigned th
   while (sums_ahead_ && rings_.size() < lane_busy_until_.size()) rings_.emplace_back(bundle);
 }
 
+// Each slice of a module with a fine step has its own routes, and each would hold all of a strip's events.
+// With a larger share, the test of each event would cost more time than the memory is worth.
+void Route::narrow_to(NeuronRange slots) {
+  const std::uint32_t width = std::min(bundle_->strip_width, bundle_->targets.size());
+  if (3 * overlap(bundle_->targets, slots).size() > width) return;
+  queued_slots_ = slots;
+  dropped_.resize(queues_.size());
+}
+
 Cost Route::row_cost(std::uint32_t strip) const {
   const double synapses = bundle_->degree / bundle_->rows_per_source * bundle_->slots_of_strip(strip).size() /
                           bundle_->targets.size();
@@ -208,12 +217,25 @@ Subrows Route::subrows(const DueRows& due, std::uint32_t strip, NeuronRange rows
 }
 
 // Returns the queue whose turn it is.
-std::vector<Event>& Route::advance_queues(const DueRows& due, std::uint32_t strip, std::uint32_t lane,
-                                          int shift) {
-  std::vector<Event>* ring = &queues_[(lane * bundle_->strips + strip) * bundle_->waits];
-  if (lane < due.filled_lanes)
-    queue_subrows(subrows(due, strip, rows_of_lane(due, lane), shift), ring, due.now);
-  return ring[due.now];
+std::size_t Route::advance_queues(const DueRows& due, std::uint32_t strip, std::uint32_t lane, int shift) {
+  const std::size_t ring = std::size_t{lane * bundle_->strips + strip} * bundle_->waits;
+  if (lane >= due.filled_lanes) return ring + due.now;
+  Sieve sieve;
+  if (!dropped_.empty()) {
+    const NeuronRange all = bundle_->slots_of_strip(strip);
+    const auto place = [&](std::uint32_t slot) { return std::clamp(slot, all.first, all.last) - all.first; };
+    sieve = {{place(queued_slots_.first), place(queued_slots_.last)}, &dropped_[ring]};
+  }
+  queue_subrows(subrows(due, strip, rows_of_lane(due, lane), shift), &queues_[ring], due.now, sieve);
+  return ring + due.now;
+}
+
+// Returns how many events were due.
+std::uint64_t Route::empty_queue(std::size_t queue) {
+  const std::uint64_t events =
+      queues_[queue].size() + (dropped_.empty() ? 0 : std::exchange(dropped_[queue], 0));
+  queues_[queue].clear();
+  return events;
 }
 
 std::uint64_t Route::advance_sliding(const DueRows& due, std::uint32_t strip, std::uint32_t lane, int shift) {
@@ -244,10 +266,9 @@ std::uint64_t Route::sum(const DueRows& due, std::uint32_t strip, NeuronRange it
       events += advance_ring(due, lane, shift).take(due.now, to);
       continue;
     }
-    std::vector<Event>& queue = advance_queues(due, strip, lane, shift);
-    sum_events(queue, to);
-    events += queue.size();
-    queue.clear();
+    const std::size_t queue = advance_queues(due, strip, lane, shift);
+    sum_events(queues_[queue], to);
+    events += empty_queue(queue);
   }
   return events;
 }
@@ -255,14 +276,14 @@ std::uint64_t Route::sum(const DueRows& due, std::uint32_t strip, NeuronRange it
 void Route::skip(const DueRows& due, std::uint32_t strip, int shift) {
   if (sums_ahead_) advance_ring(due, 0, shift).drop(due.now);
   if (bundle_->converges) advance_sliding(due, strip, 0, shift);
-  if (!queues_.empty()) advance_queues(due, strip, 0, shift).clear();
+  if (!queues_.empty()) empty_queue(advance_queues(due, strip, 0, shift));
 }
 
 void Route::reset() {
   under_way_ = head_ = end_ = 0;
   std::ranges::fill(arrivals_, 0);
   std::ranges::fill(lane_busy_until_, -1);
-  for (std::vector<Event>& queue : queues_) queue.clear();
+  for (std::size_t queue = 0; queue < queues_.size(); ++queue) empty_queue(queue);
   for (SlidingSums& sums : sliding_) sums.clear();
   for (SumRing& ring : rings_) {
     for (std::uint32_t place = 0; place < waits_; ++place) ring.drop(place);

@@ -37,6 +37,9 @@ class Route {
   Cost row_cost(std::uint32_t strip) const;
   Cost locating_cost() const;
 
+  // Before the first step. Only the sums of these slots will be read.
+  void narrow_to(NeuronRange slots);
+
   // What begin_step() and advance() will read.
   void prefetch() const;
   // For each step in turn.
@@ -68,7 +71,8 @@ class Route {
   void for_each_age(NeuronRange rows, const Visit& visit) const;
   LocatedRows located(const DueRows& due);
   Subrows subrows(const DueRows& due, std::uint32_t strip, NeuronRange rows, int shift) const;
-  std::vector<Event>& advance_queues(const DueRows& due, std::uint32_t strip, std::uint32_t lane, int shift);
+  std::size_t advance_queues(const DueRows& due, std::uint32_t strip, std::uint32_t lane, int shift);
+  std::uint64_t empty_queue(std::size_t queue);
   std::uint64_t advance_sliding(const DueRows& due, std::uint32_t strip, std::uint32_t lane, int shift);
   SumRing& advance_ring(const DueRows& due, std::uint32_t lane, int shift);
 
@@ -100,6 +104,8 @@ class Route {
   std::vector<std::vector<Event>> queues_;  // by lane, strip and step
   std::vector<SumRing> rings_;              // or these, by lane
   std::vector<SlidingSums> sliding_;        // or these, by lane and strip
+  NeuronRange queued_slots_;                // if `dropped_` is not empty
+  std::vector<std::uint32_t> dropped_;      // by queue: its events onto other slots
 };
 
 }  // namespace myelin::engine

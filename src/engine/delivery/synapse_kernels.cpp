@@ -73,7 +73,7 @@ HWY_NOINLINE void sum_batch(const Subrows& subrows, const Batch& batch, std::siz
 
 template <bool kStored, Kind kKind>
 HWY_NOINLINE void queue_batch(const Subrows& subrows, const Batch& batch, std::size_t size,
-                              std::vector<Event>* queues, std::uint32_t now) {
+                              std::vector<Event>* queues, std::uint32_t now, Sieve sieve) {
   Decoder<kStored, kKind> decoder(subrows, batch);
   // The targets of a converging bundle tell their waits.
   const std::uint32_t waits = subrows.bundle.converges ? 1 : subrows.bundle.waits;
@@ -84,8 +84,14 @@ HWY_NOINLINE void queue_batch(const Subrows& subrows, const Batch& batch, std::s
     decoder.decode(first, group);
     for (std::size_t lane = 0; lane < std::min(kGroup, size - first); ++lane) {
       const std::uint32_t later = now + decoder.wait(first + lane, waits, uneven);
-      std::vector<Event>& queue = queues[later - (later >= waits ? waits : 0)];
-      queue.push_back(decoder.event(first, group, lane));
+      const std::uint32_t place = later - (later >= waits ? waits : 0);
+      const Event event = decoder.event(first, group, lane);
+      if (event.target - sieve.targets.first >= sieve.targets.size()) {
+        ++sieve.dropped[place];
+        continue;
+      }
+      std::vector<Event>& queue = queues[place];
+      queue.push_back(event);
       __builtin_prefetch(reinterpret_cast<const char*>(&queue.back()) + 64);
     }
   }
@@ -148,12 +154,13 @@ void sum_words(const Subrows& subrows, const Batch& batch, std::size_t size, con
   kSumBatch<false>[static_cast<std::size_t>(subrows.bundle.weights.kind)](subrows, batch, size, to);
 }
 
-void queue(const Subrows& subrows, std::vector<Event>* queues, std::uint32_t now) {
+void queue(const Subrows& subrows, std::vector<Event>* queues, std::uint32_t now, Sieve sieve) {
   const bool stored = !subrows.bundle.is_redrawn();  // in the batch
   const auto kernel = (stored ? kQueueBatch<true>
                               : kQueueBatch<false>)[static_cast<std::size_t>(subrows.bundle.weights.kind)];
-  for_each_batch(subrows,
-                 [&](const Batch& batch, std::size_t size) { kernel(subrows, batch, size, queues, now); });
+  for_each_batch(subrows, [&](const Batch& batch, std::size_t size) {
+    kernel(subrows, batch, size, queues, now, sieve);
+  });
 }
 
 void sum_queued(std::span<const Event> events, const StripSums& to) {
@@ -181,8 +188,8 @@ std::uint64_t sum_subrows(const Subrows& subrows, const StripSums& to) {
   return HWY_DYNAMIC_DISPATCH(sum)(subrows, to);
 }
 
-void queue_subrows(const Subrows& subrows, std::vector<Event>* queues, std::uint32_t now) {
-  HWY_DYNAMIC_DISPATCH(queue)(subrows, queues, now);
+void queue_subrows(const Subrows& subrows, std::vector<Event>* queues, std::uint32_t now, Sieve sieve) {
+  HWY_DYNAMIC_DISPATCH(queue)(subrows, queues, now, sieve);
 }
 
 void sum_events(std::span<const Event> events, const StripSums& to) {

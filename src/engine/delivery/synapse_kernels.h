@@ -58,11 +58,17 @@ struct Event {
   std::uint32_t weight;
 };
 
+// Events onto other targets than these are only counted, by queue.
+struct Sieve {
+  NeuronRange targets{0, UINT32_MAX};
+  std::uint32_t* dropped = nullptr;
+};
+
 // For a bundle that is not queued. Returns how many synapses there were.
 std::uint64_t sum_subrows(const Subrows& subrows, const StripSums& to);
 
 // Appends each synapse to the queue that comes its wait after `now`, in a ring of one for each wait.
-void queue_subrows(const Subrows& subrows, std::vector<Event>* queues, std::uint32_t now);
+void queue_subrows(const Subrows& subrows, std::vector<Event>* queues, std::uint32_t now, Sieve sieve = {});
 
 void sum_events(std::span<const Event> events, const StripSums& to);
 

@@ -160,6 +160,7 @@ void Interventions::set_variables(const Intervention& set, std::uint32_t populat
     const auto store = [&, is_potential = name == "v"](std::uint32_t slot, double value) {
       if (group.own) return group.own->set(own_index, slot, value, targets_.state);
       (is_potential ? targets_.state.v() : targets_.state.adaptation())[slot] = static_cast<float>(value);
+      if (group.keeps_remainders) targets_.state.remainder(!is_potential)[slot] = 0;
     };
     for (const Run& run : runs) {
       for (NeuronId step = 0; step < run.neurons.size(); ++step) {

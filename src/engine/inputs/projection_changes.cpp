@@ -6,6 +6,15 @@
 namespace myelin::engine {
 namespace {
 
+// Of a synapse whose weight has been set: in the engine, and in the checkpoints that are being made or kept.
+constexpr double kListedBytes = 20;
+constexpr double kFirstWeightBytes = 4;
+constexpr double kCheckpointedBytes = 50;
+
+double own_synapses(const Projection& projection, const SlotLayout& layout) {
+  return projection.synapses() * clipped(projection.to, layout.own_neurons()).size() / projection.to.size();
+}
+
 std::vector<float> weights_in(std::span<const Synapse> synapses) {
   std::vector<float> weights(synapses.size());
   std::ranges::transform(synapses, weights.begin(), &Synapse::weight);
@@ -36,6 +45,13 @@ void ProjectionChanges::add(std::uint32_t projection, Bundle& bundle,
   entry.origins.assign(origins.begin(), origins.end());
 }
 
+void ProjectionChanges::claim_room_for_weights(std::uint32_t projection) {
+  if (!claim_memory_ || claims_.contains(projection)) return;
+  const Projection& spec = model_.projections[projection];
+  const double each = (spec.plasticity ? kFirstWeightBytes : kListedBytes) + kCheckpointedBytes;
+  claims_.emplace(projection, claim_memory_(static_cast<std::int64_t>(each * own_synapses(spec, layout_))));
+}
+
 void ProjectionChanges::apply(const ProjectionChange& change, Step step) {
   const Projection& projection = model_.projections[change.projection];
   const auto before = changed_.find(change.projection);
@@ -44,6 +60,7 @@ void ProjectionChanges::apply(const ProjectionChange& change, Step step) {
   const bool is_idle =
       change.learning.value_or(learnt) == learnt && change.scale.value_or(1) == 1 && change.weights.empty();
   if (is_idle || projection.synapses() == 0) return;
+  if (!projection.learns() && !change.weights.empty()) claim_room_for_weights(change.projection);
   Changed& changed = changed_[change.projection];
   Amendment& amendment = changed.amendment;
   if (std::exchange(amendment.tick, step) != step && changed.weights.listed)
@@ -67,6 +84,8 @@ std::vector<Synapse> ProjectionChanges::list(std::uint32_t projection) {
   const NeuronRange own = layout_.own_among(targets);
   std::vector<Synapse> synapses;
   if (is_empty(own)) return synapses;
+  // Growing would hold them twice for a moment. Room that stays empty is never touched.
+  synapses.reserve(static_cast<std::size_t>(1.25 * own_synapses(model_.projections[projection], layout_)));
   listed_.insert(projection);
   std::vector<std::uint32_t>& starts = changed_.at(projection).starts;
   starts.assign(1, 0);
@@ -95,8 +114,8 @@ void ProjectionChanges::deliver(Step taken_in, NeuronRange slots, CellState& sta
   }
 }
 
-void ProjectionChanges::deliver(std::uint32_t projection, Step taken_in, NeuronRange slots, bool inhibitory,
-                                std::span<const Inlet> inlets) const {
+void ProjectionChanges::for_each_event(std::uint32_t projection, Step taken_in, NeuronRange slots,
+                                       bool inhibitory, const auto& add) const {
   const Projection& spec = model_.projections[projection];
   const auto& [bundles, origins] = statics_.at(projection);
   const Changed& changed = changed_.at(projection);
@@ -114,9 +133,7 @@ void ProjectionChanges::deliver(std::uint32_t projection, Step taken_in, NeuronR
         [](const Synapse& each) { return std::pair(each.delay, each.target); });
     for (; next != end && next->delay == delay && first_slot + next->target < slots.last; ++next) {
       const float weight = is_earlier ? changed.earlier[next - synapses] : next->weight;
-      if ((weight < 0) != inhibitory) continue;
-      for (const auto [inputs, factor] : inlets)
-        inputs[first_slot + next->target] += std::abs(weight) * factor;
+      if ((weight < 0) == inhibitory) add(first_slot + next->target, std::abs(weight));
     }
   };
   for (std::uint16_t delay = spec.min_delay; delay <= spec.max_delay; ++delay) {
@@ -125,6 +142,27 @@ void ProjectionChanges::deliver(std::uint32_t projection, Step taken_in, NeuronR
       auto spike = std::ranges::lower_bound(fired, sources.first);
       for (; spike != fired.end() && *spike < sources.last; ++spike) add_row(*spike - sources.first, delay);
     }
+  }
+}
+
+void ProjectionChanges::deliver(std::uint32_t projection, Step taken_in, NeuronRange slots, bool inhibitory,
+                                std::span<const Inlet> inlets) const {
+  const auto add = [&](std::uint32_t slot, float size) {
+    for (const auto [inputs, factor] : inlets) inputs[slot] += size * factor;
+  };
+  if (numerics_ < 4) return for_each_event(projection, taken_in, slots, inhibitory, add);
+  // In single precision, a volley of equal weights would repeat one rounding error.
+  thread_local std::vector<double> room;  // zero between uses
+  room.resize(std::max<std::size_t>(room.size(), slots.size()));
+  double* const sums = room.data();
+  NeuronRange touched{slots.last, slots.first};
+  for_each_event(projection, taken_in, slots, inhibitory, [&](std::uint32_t slot, float size) {
+    sums[slot - slots.first] += size;
+    touched = {std::min(touched.first, slot), std::max(touched.last, slot + 1)};
+  });
+  for (std::uint32_t slot = touched.first; slot < touched.last; ++slot) {
+    if (const double sum = std::exchange(sums[slot - slots.first], 0); sum != 0)
+      add(slot, static_cast<float>(sum));
   }
 }
 
@@ -155,6 +193,7 @@ void ProjectionChanges::load(ByteView saved, Step step) {
                        amendment.tick < step);
     MYELIN_WELL_FORMED(limits::kAmplitude.hold(amendment.gain) &&
                        (!amendment.frozen || model_.projections[projection].learns()));
+    if (state.weights || amendment.largest_set) claim_room_for_weights(projection);
     Changed& changed = changed_[projection] = {amendment, {amendment.gain}};
     restore(projection, state);
     if (!state.weights) continue;

@@ -13,8 +13,13 @@ namespace myelin::engine {
 
 class ProjectionChanges {
  public:
-  ProjectionChanges(const Model& model, const SlotLayout& layout, Learning& learning)
-      : model_(model), layout_(layout), learning_(learning) {}
+  ProjectionChanges(const Model& model, const SlotLayout& layout, Learning& learning,
+                    const EngineOptions& options)
+      : model_(model),
+        layout_(layout),
+        learning_(learning),
+        numerics_(options.numerics),
+        claim_memory_(options.claim_memory) {}
 
   // For each bundle of a static projection, as in InputChannels.
   void add(std::uint32_t projection, Bundle& bundle, std::span<const InputChannels::Origin> origins);
@@ -45,13 +50,20 @@ class ProjectionChanges {
   };
   struct Saved;
 
+  void claim_room_for_weights(std::uint32_t projection);
   std::vector<Synapse> list(std::uint32_t projection);
+  // Calls add(slot, size) for the weights of one sign.
+  void for_each_event(std::uint32_t projection, Step taken_in, NeuronRange slots, bool inhibitory,
+                      const auto& add) const;
   void deliver(std::uint32_t projection, Step taken_in, NeuronRange slots, bool inhibitory,
                std::span<const Inlet> inlets) const;
 
   const Model& model_;
   const SlotLayout& layout_;
   Learning& learning_;
+  const std::uint32_t numerics_;
+  const ClaimMemory claim_memory_;
+  std::map<std::uint32_t, std::shared_ptr<void>> claims_;
   std::map<std::uint32_t, Static> statics_;
   std::map<std::uint32_t, Changed> changed_;
   std::set<std::uint32_t> listed_;

@@ -32,7 +32,10 @@ Sources::Sources(const Model& model, const Part& part)
 }
 
 Sources::Spikes Sources::spikes_of(const Population& population) {
+  std::size_t count = 0;
+  for (const std::vector<Step>& steps : population.spike_ticks) count += steps.size();
   Spikes spikes;
+  spikes.reserve(count);  // growing would hold them twice for a moment
   for (NeuronId neuron = population.neurons.first; const std::vector<Step>& steps : population.spike_ticks) {
     for (const Step step : steps) spikes.emplace_back(step, neuron);
     ++neuron;

@@ -19,6 +19,7 @@ const std::map<Op, std::array<Opcode, 2>> kOpcodes = {
     {Op::kExp, {Opcode::kExp}},
     {Op::kExprel, {Opcode::kExprel}},
     {Op::kLog, {Opcode::kLog}},
+    {Op::kLog10, {Opcode::kLog10}},
     {Op::kSin, {Opcode::kSin}},
     {Op::kCos, {Opcode::kCos}},
     {Op::kNot, {Opcode::kNot}},
@@ -31,11 +32,13 @@ const std::map<Op, std::array<Opcode, 2>> kOpcodes = {
     {Op::kEqual, {Opcode::kEqual, Opcode::kEqual}},
     {Op::kAnd, {Opcode::kAnd, Opcode::kAnd}},
     {Op::kOr, {Opcode::kOr, Opcode::kOr}},
+    {Op::kPower, {Opcode::kPower}},
     {Op::kSelect, {Opcode::kSelect}}};
 
 class Assembler {
  public:
-  explicit Assembler(const equations::Graph& graph) : graph_(graph) {}
+  Assembler(const equations::Graph& graph, bool is_wide)
+      : graph_(graph), in_registers_(is_wide ? ~equations::kConstants : leaves(Op::kUniform, Op::kTime)) {}
 
   Assembly run(const ProgramOutputs& outputs) && {
     std::vector<NodeIndex> roots = outputs.results;
@@ -86,7 +89,7 @@ class Assembler {
       if (!is_input(id)) continue;
       operand_of_[id] = assembly_.operands.size();
       assembly_.operands.push_back({.input = id});
-      if (node_of(id).op == Op::kUniform || (graph_.leaves_of(id) & leaves(Op::kTime)) != 0)
+      if ((graph_.leaves_of(id) & in_registers_) != 0)
         assembly_.operands.back().in_register = assembly_.registers++;
     }
   }
@@ -112,7 +115,7 @@ class Assembler {
   void compute(NodeIndex id) {
     std::vector<NodeIndex> operands = node_of(id).operands;
     for (NodeIndex& operand : operands) operand = canonical(operand);
-    const bool swapped = operands.size() == 2 && operands[1] == accumulator_;
+    const bool swapped = operands.size() == 2 && operands[1] == accumulator_ && node_of(id).op != Op::kPower;
     Instruction instruction{kOpcodes.at(node_of(id).op)[swapped ? 1 : 0]};
     if (swapped) std::swap(operands[0], operands[1]);
     if (instruction.opcode == Opcode::kSelect && is_plain_zero(node_of(operands[1]))) {
@@ -169,6 +172,7 @@ class Assembler {
   static constexpr NodeIndex kNothing = std::numeric_limits<NodeIndex>::max();
 
   const equations::Graph& graph_;
+  const equations::Leaves in_registers_;
   Assembly assembly_;
   std::map<std::uint32_t, NodeIndex> variables_;
   std::map<NodeIndex, std::uint32_t> reads_left_;
@@ -180,8 +184,8 @@ class Assembler {
 
 }  // namespace
 
-Assembly assemble(const equations::Graph& graph, const ProgramOutputs& outputs) {
-  return Assembler(graph).run(outputs);
+Assembly assemble(const equations::Graph& graph, const ProgramOutputs& outputs, bool is_wide) {
+  return Assembler(graph, is_wide).run(outputs);
 }
 
 }  // namespace myelin::engine

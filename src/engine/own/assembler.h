@@ -25,7 +25,8 @@ struct Assembly {
   std::uint32_t registers = 0;
 };
 
-// Draws, and inputs that depend on the time, get registers. The caller fills those before each tile.
-Assembly assemble(const equations::Graph& graph, const ProgramOutputs& outputs);
+// Draws, and inputs that depend on the time, get registers, and in a wide step all but the constants do. The
+// caller fills those before each tile.
+Assembly assemble(const equations::Graph& graph, const ProgramOutputs& outputs, bool is_wide);
 
 }  // namespace myelin::engine

@@ -10,7 +10,7 @@
 #include <cmath>
 #include <numbers>
 
-#include "engine/simd-inl.h"
+#include "engine/doubles-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
@@ -49,6 +49,8 @@ HWY_INLINE Growth growth_of(Floats x) {
           relative, twos == splat(0)};
 }
 
+HWY_INLINE Floats exponential(Floats x) { return growth_of(x).value; }
+
 HWY_INLINE Floats relative_exponential(Floats x) {
   const Growth growth = growth_of(x);
   return hn::IfThenElse(growth.is_small, growth.relative,
@@ -78,6 +80,53 @@ HWY_INLINE Floats shifted_sine(Floats x, float shift) {
                                      -1.0F / 39'916'800.0F, 1.0F / 6'227'020'800.0F);
   const Floats sign = hn::BitCast(kFloat, hn::ShiftLeft<31>(hn::BitCast(kWord, rounded)));
   return hn::IfThenElse(magnitude(x) <= splat(1e6F), hn::Xor(value, sign), splat(NAN));
+}
+
+HWY_INLINE Floats sine(Floats x) { return shifted_sine(x, 0); }
+HWY_INLINE Floats cosine(Floats x) { return shifted_sine(x, 0.5F); }
+
+HWY_INLINE Doubles magnitude(Doubles x) { return hn::AndNot(doubles(-0.0), x); }
+
+HWY_INLINE Doubles exponential(Doubles x) {
+  return hn::IfThenElse(x <= doubles(700), exp_of(x), x * doubles(INFINITY));
+}
+
+HWY_INLINE Doubles relative_exponential(Doubles x) {
+  return hn::IfThenElse(x <= doubles(700), exp_slope_of(x), x * doubles(INFINITY));
+}
+
+HWY_INLINE Doubles logarithm(Doubles x) {
+  return hn::IfThenElse(x > doubles(0), hn::IfThenElse(x == doubles(INFINITY), x, log_of(x)),
+                        hn::IfThenElse(x == doubles(0), doubles(-INFINITY), doubles(NAN)));
+}
+
+// A result that is a number of 32 bits but for the errors of exp and log is that number, as 9**1.5 is 27.
+HWY_INLINE Doubles exact_if_round(Doubles x) {
+  const Doubles scaled = x * doubles(0x1p21 + 1);
+  const Doubles round = scaled - (scaled - x);
+  return hn::IfThenElse(magnitude(x - round) <= magnitude(x) * doubles(0x1p-46), round, x);
+}
+
+HWY_INLINE Doubles common_logarithm(Doubles x) {
+  return exact_if_round(logarithm(x) * doubles(std::numbers::log10e));
+}
+
+// Of a base that is not negative. Whole powers are multiplied out, which is exact wherever the result can be.
+HWY_INLINE Doubles power(Doubles base, Doubles exponent) {
+  const DoubleMask is_whole = hn::And(exponent == hn::Floor(exponent), magnitude(exponent) <= doubles(64));
+  Doubles product = doubles(1);
+  Doubles square = base;
+  for (Doubles left = hn::IfThenElseZero(is_whole, magnitude(exponent));
+       !hn::AllFalse(kDouble, left > doubles(0));) {
+    const Doubles half = hn::Floor(left * doubles(0.5));
+    product = hn::IfThenElse(left == half + half, product, product * square);
+    square = square * square;
+    left = half;
+  }
+  product = hn::IfThenElse(exponent < doubles(0), doubles(1) / product, product);
+  const DoubleMask is_done = hn::Or(is_whole, base == doubles(1));
+  if (hn::AllTrue(kDouble, is_done)) return product;
+  return hn::IfThenElse(is_done, product, exact_if_round(exponential(exponent * logarithm(base))));
 }
 
 }  // namespace myelin::engine::HWY_NAMESPACE

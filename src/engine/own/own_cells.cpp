@@ -34,7 +34,8 @@ bool is_settable(const Model& model, ModuleId module) {
   });
 }
 
-equations::StepGraph step_of_population(const Population& population, std::uint32_t steps, bool settable) {
+equations::StepGraph step_of_population(const Population& population, std::uint32_t steps, bool settable,
+                                        std::uint32_t numerics) {
   const std::vector<std::string>& names = population.own->parameters;
   std::vector<Parameters::Values> values;
   values.reserve(names.size());
@@ -51,7 +52,7 @@ equations::StepGraph step_of_population(const Population& population, std::uint3
         .evaluate({0, 1}, 0, [&](std::size_t /*root*/, NeuronId /*cell*/, double value) { result = value; });
     return result;
   };
-  return equations::step_of(*population.own, 1.0 / steps, known);
+  return equations::step_of(*population.own, 1.0 / steps, numerics, known);
 }
 
 OwnCells::OwnCells(const Model& model, ModuleId module, std::uint32_t population, const CellGroup& group)
@@ -61,7 +62,7 @@ OwnCells::OwnCells(const Model& model, ModuleId module, std::uint32_t population
       slots_(group.slots),
       slot_to_neuron_(group.first_neuron - group.slots.first),
       key_(model, Purpose::kOwnCell, module, population),
-      step_(step_of_population(population_, module_.steps, is_settable(model, module))),
+      step_(step_of_population(population_, module_.steps, is_settable(model, module), group.numerics)),
       probed_(find_probed(model, module)),
       update_(step_, {.assignments = step_.update, .fires = step_.fires}, slots_),
       reset_(step_, {.assignments = step_.reset}, slots_),
@@ -104,6 +105,12 @@ void OwnCells::tune(const Parameters& parameters) {
   for (Program* program : {&update_, &reset_, &observation_}) program->tune(parameters_, changed);
 }
 
+void OwnCells::store(std::uint32_t array, std::uint32_t slot, double value, CellState& state) const {
+  if (step_.is_wide)
+    return narrow_to(value, state.array(array)[slot], state.array(step_.state_size() + array)[slot]);
+  state.array(array)[slot] = static_cast<float>(value);
+}
+
 void OwnCells::set_initial_state(const Parameters& parameters, CellState& state) {
   std::vector<Parameters::Values> values;
   values.reserve(step_.state_size());
@@ -123,8 +130,9 @@ void OwnCells::set_initial_state(const Parameters& parameters, CellState& state)
   for (const float added : step_.added) values.push_back({{added}});
   for (std::size_t index = 0; index < values.size(); ++index) {
     for (NeuronId cell = 0; cell < slots_.size(); ++cell) {
-      const float value = state.array(index)[slots_.first + cell] = static_cast<float>(values[index][cell]);
-      if (!std::isfinite(value) && !faulty_start_) faulty_start_.emplace(index, slots_.first + cell);
+      const std::uint32_t slot = slots_.first + cell;
+      store(index, slot, values[index][cell], state);
+      if (!std::isfinite(state.array(index)[slot]) && !faulty_start_) faulty_start_.emplace(index, slot);
     }
   }
 }
@@ -207,11 +215,12 @@ void OwnCells::observe(const Program::Moment& moment, NeuronRange slots, Program
   for_each_tile(slots, [&](NeuronRange tile) {
     observation_.run(moment, tile, frame);
     for (std::size_t index = 0; index < probed_.indices.size(); ++index) {
-      const Column result = observation_.result(index, frame);
-      // Processors do not agree on a NaN's bits.
-      for (std::uint32_t slot = tile.first; slot < tile.last; ++slot)
+      for (std::uint32_t slot = tile.first; slot < tile.last; ++slot) {
+        const float result = observation_.result(index, slot, frame);
+        // Processors do not agree on a NaN's bits.
         probed_.values[probed_.indices[index]][slot - probed_.slots.first] =
-            std::isnan(*result.at(slot)) ? NAN : *result.at(slot);
+            std::isnan(result) ? NAN : result;
+      }
     }
   });
 }
@@ -230,7 +239,7 @@ void OwnCells::set(std::uint32_t variable, std::uint32_t slot, double value, Cel
     if (!replaced_[slot - slots_.first].test(receptor)) ++replaced_count_;
     replaced_[slot - slots_.first].set(receptor);
   }
-  state.array(variable)[slot] = static_cast<float>(value);
+  store(variable, slot, value, state);
   if (const auto remainder = step_.remainders.find(variable); remainder != step_.remainders.end())
     state.array(remainder->second)[slot] = 0;
 }

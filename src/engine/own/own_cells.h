@@ -14,7 +14,7 @@ bool is_settable(const Model& model, ModuleId module);
 
 // It is the same in every part.
 equations::StepGraph step_of_population(const Population& population, std::uint32_t steps,
-                                        bool settable = false);
+                                        bool settable = false, std::uint32_t numerics = kNumericsVersion);
 
 class OwnCells {
  public:
@@ -52,6 +52,7 @@ class OwnCells {
   };
 
   Probed find_probed(const Model& model, ModuleId module) const;
+  void store(std::uint32_t array, std::uint32_t slot, double value, CellState& state) const;
   void drop_replaced(NeuronRange slots, CellState& state);
   // Returns whether a value may have overflowed that a reset may yet replace.
   bool assign(const Program& program, const std::vector<equations::Assignment>& assignments,

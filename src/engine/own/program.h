@@ -31,23 +31,37 @@ class Program {
   // As run_instructions().
   bool run(const Moment& moment, NeuronRange slots, ProgramFrame& frame) const;
   // It stays as it is when the state changes.
-  Column result(std::size_t index, const ProgramFrame& frame) const {
-    return frame.columns[assembly_.results[index]];
-  }
+  float result(std::size_t index, std::uint32_t slot, ProgramFrame& frame) const;
 
  private:
-  struct Draw {
+  // One that has a register.
+  struct Leaf {
+    equations::Op op;
     std::uint32_t index;
-    std::uint32_t to;  // a register
+    std::uint32_t to;
   };
+  template <class Number>
+  struct Constant {
+    ColumnOf<Number> column;
+    Buffer<Number> storage;
+  };
+  template <class Number>
+  using Constants = std::vector<Constant<Number>>;
+
+  template <class Number>
+  void tune(const Scalars& scalars, std::span<const NeuronRange> changed, Constants<Number>& constants) const;
+  template <class Number>
+  void bind(const Moment& moment, const Constants<Number>& constants, Operands<Number>& operands) const;
+  template <class Number>
+  void fill_registers(const Moment& moment, NeuronRange slots, Operands<Number>& operands) const;
 
   const equations::StepGraph& step_;
   NeuronRange slots_;
   Assembly assembly_;
-  std::vector<Draw> draws_;
+  std::vector<Leaf> leaves_;
   std::vector<equations::NodeIndex> constant_nodes_;
-  std::vector<Column> constants_;
-  std::vector<Buffer<float>> storage_;  // of those
+  Constants<float> constants_;
+  Constants<double> wide_constants_;  // instead
   std::vector<equations::NodeIndex> timed_nodes_;
   std::vector<std::uint32_t> timed_registers_;
   std::optional<Scalars> timed_;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <span>
+#include <tuple>
 
 #include "engine/cells/cells.h"
 
@@ -27,6 +28,7 @@ enum class Opcode : std::uint8_t {
   kEqual,
   kAnd,
   kOr,
+  kPower,
   kZeroWhere,
   // The accumulator chooses between two columns.
   kSelect,
@@ -38,6 +40,7 @@ enum class Opcode : std::uint8_t {
   kExp,
   kExprel,
   kLog,
+  kLog10,
   kSin,
   kCos,
   kNot,
@@ -53,15 +56,34 @@ struct Instruction {
 };
 
 // One thread's registers, and where it finds each operand.
+template <class Number>
+struct Operands {
+  Buffer<Number> registers;  // of kTileSlots values each
+  std::vector<ColumnOf<Number>> columns;
+};
+
 struct ProgramFrame {
-  Buffer<float> registers;  // of kTileSlots values each
-  std::vector<Column> columns;
+  template <class Number>
+  Operands<Number>& of() {
+    return std::get<Operands<Number>>(operands);
+  }
+
+  std::tuple<Operands<float>, Operands<double>> operands;
   CellState* state = nullptr;
+  std::uint32_t first_rest = 0;    // of the arrays, in a wide step. It is 0 in any other
   std::uint32_t* fired = nullptr;  // the end of a list that has room for 16 places more
 };
 
 // `slots` lie in one tile. If it returns false, a value that it assigned may not be finite.
 bool run_instructions(std::span<const Instruction> code, NeuronRange slots, ProgramFrame& frame);
+// What kPower and kLog10 give in a wide step.
+double power_of(double base, double exponent);
+double log10_of(double value);
+// The state keeps a double as the nearest float, and in the place of another float the count of its own last
+// bits by which it differs from that. Within the range of floats, nothing is lost.
+void narrow_to(double value, float& nearest, float& rest);
+// For whole vectors. Without `rests`, it takes plain floats.
+void widen_to(std::span<double> values, Column nearest, const float* rests, std::uint32_t first_slot);
 // From random words, a multiple of 16 of them, to numbers above 0 and below 1.
 void make_uniform(std::span<const std::uint32_t> words, float* numbers);
 

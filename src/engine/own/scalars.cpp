@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "engine/numerics.h"
+#include "engine/own/program_kernels.h"
 
 namespace myelin::engine {
 namespace {
@@ -40,6 +41,8 @@ double scalar_result(Op op, double a, double b) {
       return std::isnan(a) ? a : exp_slope(a);
     case Op::kLog:
       return a > 0 && std::isfinite(a) ? log(a) : std::log(a);
+    case Op::kLog10:
+      return log10_of(a);
     case Op::kSin:
       return sine_of_turns(a / kTurn);
     case Op::kCos:
@@ -63,6 +66,8 @@ double scalar_result(Op op, double a, double b) {
       return truth(a == b);
     case Op::kOr:
       return std::max(a, b);
+    case Op::kPower:
+      return power_of(a, b);
     default:
       return NAN;
   }

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "engine/numerics.h"
+#include "engine/plasticity/weight_bands.h"
 #include "engine/wiring/synapse_lister.h"
 
 namespace myelin::engine {
@@ -26,8 +27,12 @@ void Learning::add(const TargetPart& part, std::uint32_t projection, std::span<c
 }
 
 void Learning::amend(const ProjectionChange& change, const Amendment& after) {
+  std::vector<const PlasticSynapses*> groups;
+  for (const PlasticProjection& projection : projections_) {
+    if (projection.index() == change.projection) groups.push_back(&projection.synapses());
+  }
   for (PlasticProjection& projection : projections_) {
-    if (projection.index() == change.projection) projection.amend(change, after);
+    if (projection.index() == change.projection) projection.amend(change, after, groups);
   }
   amends_ = true;
 }
@@ -125,31 +130,36 @@ Learning::Piece& Learning::results_for(std::size_t piece) {
   return stage().pieces[first_piece];
 }
 
+StripSums Learning::sums_in(Piece& piece, const BegunStrip& wanted) const {
+  auto begun = std::ranges::find_if(piece.strips, [&](const BegunStrip& each) {
+    return each.place == wanted.place && each.band == wanted.band;
+  });
+  if (begun == piece.strips.end()) begun = piece.strips.insert(begun, wanted);
+  const auto [index, strip] = wanted.place;
+  const PlasticSynapses& synapses = projections_[index].synapses();
+  const NeuronRange slots = synapses.slots_of_strip(strip);
+  if (begun->sums == nullptr)
+    begun->sums = &piece.space.open(index, {slots.first / kLanes * kLanes, slots.last});
+  PartialSums& part = *begun->sums;
+  part.touched = overlap(slots, synapses.own_slots);
+  return {part.sums + slots.first % kLanes, slots.first, part.carries, piece.nothing, part.touched};
+}
+
 void Learning::visit(std::size_t piece) {
-  auto& [space, tally, strips] = results_for(piece);
+  Piece& results = results_for(piece);
   Portion portion(stage().planning + stage().cost, piece, stage().count);
   portion.take({0, stage().planning});
-  Upcoming nothing(nullptr, 0, 0, 0);
   for (std::uint32_t index = 0; PlasticProjection & projection : projections_) {
-    const PlasticSynapses& synapses = projection.synapses();
-    for (std::uint32_t strip = 0; strip < synapses.strips; ++strip) {
+    for (std::uint32_t strip = 0; strip < projection.synapses().strips; ++strip) {
       const NeuronRange rows = portion.take(projection.load_of(strip));
       if (is_empty(rows)) continue;
-      auto begun = std::ranges::find(strips, std::pair(index, strip), &BegunStrip::place);
-      if (begun == strips.end()) {
-        begun = strips.insert(begun, BegunStrip{{index, strip}});
+      const std::pair place(index, strip);
+      if (std::ranges::find(results.strips, place, &BegunStrip::place) == results.strips.end()) {
+        results.strips.push_back({place});
         projection.warm(strip, rows.size(), stage().count > 1);
       }
-      std::optional<StripSums> to;
-      if (projection.sends()) {
-        const NeuronRange slots = synapses.slots_of_strip(strip);
-        if (begun->sums == nullptr)
-          begun->sums = &space.open(index, {slots.first / kLanes * kLanes, slots.last});
-        PartialSums& part = *begun->sums;
-        part.touched = overlap(slots, synapses.own_slots);
-        to.emplace(part.sums + slots.first % kLanes, slots.first, part.carries, nothing, part.touched);
-      }
-      tally.add(projection.visit(strip, rows, to ? &*to : nullptr));
+      const auto sums_of = [&](std::uint32_t band) { return sums_in(results, {place, band}); };
+      results.tally.add(projection.visit(strip, rows, std::cref(sums_of)));
     }
     ++index;
   }
@@ -158,11 +168,13 @@ void Learning::visit(std::size_t piece) {
 std::size_t Learning::proceed() {
   const FloatMode mode;
   Stage& done = stage();
-  for (std::vector<const PartialSums*>& sums : done.sums) sums.clear();
+  for (auto& bands : done.sums) {
+    for (auto& [band, sums] : bands) sums.clear();
+  }
   for (std::size_t index = 0; index < done.count; ++index) {
     const Piece& piece = done.pieces[index];
-    for (const auto& [place, part] : piece.strips) {
-      if (part != nullptr) done.sums[place.first].push_back(part);
+    for (const auto& [place, band, part] : piece.strips) {
+      if (part != nullptr) done.sums[place.first][band].push_back(part);
     }
     tally_.add(piece.tally);
   }
@@ -175,10 +187,14 @@ void Learning::deliver(Tick lag, NeuronRange slots, SumSpace& space, CellState& 
   const Stage& done = stages_[static_cast<std::size_t>(lag == 0 ? Pass::kPreview : Pass::kLearning)];
   for (std::size_t index = 0; const PlasticProjection& projection : projections_) {
     const Bundle& shape = projection.synapses().shape;
-    state.for_each_inlet(shape.receptors, shape.weights.inhibitory, slots,
-                         [&](NeuronRange some, std::span<const Inlet> inlets) {
-                           space.fold(done.sums[index], some, done.units[index], inlets, carries_);
-                         });
+    const std::optional<float> unit = done.units[index];
+    for (const auto& band : done.sums[index]) {
+      state.for_each_inlet(shape.receptors, unit ? shape.weights.inhibitory : band_inhibits(band.first),
+                           slots, [&](NeuronRange some, std::span<const Inlet> inlets) {
+                             space.fold(band.second, some, unit ? *unit : unit_of_band(band.first), inlets,
+                                        carries_);
+                           });
+    }
     ++index;
   }
 }

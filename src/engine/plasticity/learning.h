@@ -51,12 +51,14 @@ class Learning {
   using Pass = PlasticProjection::Pass;
   struct BegunStrip {
     std::pair<std::uint32_t, std::uint32_t> place;  // of its projection, and its own
-    PartialSums* sums = nullptr;                    // whose channel is that of the projection
+    std::uint32_t band = 0;
+    PartialSums* sums = nullptr;  // whose channel is that of the projection
   };
   struct alignas(64) Piece {
     SumSpace space;
     Tally tally;
     std::vector<BegunStrip> strips;
+    Upcoming nothing{nullptr, 0, 0, 0};
   };
   struct Stage {
     std::deque<Piece> pieces;
@@ -65,8 +67,8 @@ class Learning {
     Cost planning = 0;         // of what the first piece does besides
     std::uint64_t number = 0;  // that no other pass in the process has
     // By projection.
-    std::vector<std::vector<const PartialSums*>> sums;
-    std::vector<float> units;
+    std::vector<std::map<std::uint32_t, std::vector<const PartialSums*>>> sums;  // and by band
+    std::vector<std::optional<float>> units;
   };
 
   Stage& stage() { return stages_[static_cast<std::size_t>(pass_)]; }
@@ -74,6 +76,7 @@ class Learning {
   void take_spikes();
   std::size_t most_pieces() const;
   Piece& results_for(std::size_t piece);
+  StripSums sums_in(Piece& piece, const BegunStrip& wanted) const;
   void visit(std::size_t piece);
 
   std::deque<PlasticProjection> projections_;  // one for each group of bundles

@@ -49,6 +49,7 @@ PlasticProjection::PlasticProjection(const TargetPart& part, std::uint32_t index
                                      std::span<const Bundle> bundles, Parallel& parallel)
     : index_(index),
       spec_(in_steps(part.model.projections[index].plasticity.value(), part.layout.module().steps)),
+      sets_floats_(part.numerics >= 4 && !spec_.changes_weights()),
       synapses_(part.model.projections[index], bundles, part.layout, part.numerics, part.threads, parallel),
       rule_(rule_for(context(part))),
       visits_(context(part), *rule_) {
@@ -74,13 +75,19 @@ void PlasticProjection::share_with(LearntState& learnt) {
   learnt.add(synapses_.size(), std::move(columns));
 }
 
-void PlasticProjection::amend(const ProjectionChange& change, const Amendment& after) {
+void PlasticProjection::amend(const ProjectionChange& change, const Amendment& after,
+                              const std::vector<const PlasticSynapses*>& groups) {
+  groups_ = groups;
   changes_.emplace_back(&change, after);
   if (after.largest_set) keep_first_weights();
 }
 
 double PlasticProjection::unit_under(const Amendment& amendment) const {
   return std::max(synapses_.unit * amendment.gain, amendment.largest_set.value_or(0) / synapses_.full);
+}
+
+std::optional<float> PlasticProjection::unit_sent() const {
+  return has_floats(amendment_) ? std::nullopt : std::optional(static_cast<float>(unit_under(amendment_)));
 }
 
 void PlasticProjection::keep_first_weights() {
@@ -94,8 +101,11 @@ void PlasticProjection::append_set_weights(std::vector<std::uint32_t>& weights) 
 void PlasticProjection::load_set_weights(std::span<const std::uint32_t>& weights) {
   MYELIN_WELL_FORMED(weights.size() >= synapses_.size());
   keep_first_weights();
-  for (std::uint32_t place = 0; place < synapses_.size(); ++place)
-    synapses_.set_nearest(place, weights[place]);
+  for (std::uint32_t place = 0; place < synapses_.size(); ++place) {
+    const std::uint32_t weight = weights[place];
+    MYELIN_WELL_FORMED(!has_floats(amendment_) || limits::kAmplitude.hold(std::bit_cast<float>(weight)));
+    has_floats(amendment_) ? synapses_.set_weight(place, weight) : synapses_.set_nearest(place, weight);
+  }
   weights = weights.subspan(synapses_.size());
 }
 
@@ -110,6 +120,7 @@ void PlasticProjection::restore(const Amendment& amendment) {
 
 // Eligibilities go on changing while weights are frozen, and their kernel knows of no amendment.
 bool PlasticProjection::uses_kernel() const {
+  if (has_floats(amendment_)) return false;
   if (amendment_.tick && synapses_.eligibilities.data() != nullptr) return false;
   return amendment_.frozen || rule_->has_kernel();
 }
@@ -125,7 +136,7 @@ void PlasticProjection::begin(Pass pass, Tick tick, bool sending) {
   amends_ = pass == Pass::kAmending;
   if (amends_) {
     stores_ = std::ranges::any_of(changes_, [&](const auto& change) {
-      return spec_.changes_weights() || !change.first->weights.empty();
+      return spec_.changes_weights() || !change.first->weights.empty() || has_floats(change.second);
     });
     sends_ = false;
     rows_ = stores_ ? synapses_.shape.sources.size() : 0;
@@ -174,17 +185,18 @@ void PlasticProjection::warm(std::uint32_t strip, std::uint32_t rows, bool is_sh
     prefetch(plan_->terms.records + (slots.first - synapses_.slots.first), slots.size());
 }
 
-Tally PlasticProjection::visit(std::uint32_t strip, NeuronRange rows, const StripSums* sums) {
+Tally PlasticProjection::visit(std::uint32_t strip, NeuronRange rows, const SumsOfBand& sums_of) {
   Scratch& scratch = Scratch::of_thread();
   Tally tally;
   if (amends_) {
     for (NeuronId source = rows.first; source < rows.last; ++source)
-      tally.checksum += amend_source(source, scratch);
+      tally.checksum += sets_floats_ ? amend_floats(source, scratch.synapses) : amend_source(source, scratch);
     return tally;
   }
+  if (has_floats(amendment_)) return visit_floats(strip, rows, sums_of, scratch.copy);
   std::optional<SentWeights> adder;
   SentWeights* const sent =
-      sums == nullptr ? nullptr : &adder.emplace(*sums, synapses_.slots_of_strip(strip), scratch.carried);
+      sends_ ? &adder.emplace(sums_of(0), synapses_.slots_of_strip(strip), scratch.carried) : nullptr;
   const auto take = [&](auto way, NeuronRange kind, SentWeights* to) {
     if (!is_empty(overlap(rows, kind)))
       tally.checksum += (this->*way)(strip, overlap(rows, kind), to, scratch);

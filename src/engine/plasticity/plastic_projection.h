@@ -19,7 +19,7 @@ struct Amendment {
   std::optional<Tick> tick;  // of the last
   bool frozen = false;
   // Of weights that no rule changes: the factor of the model's, and the largest that has been set, as scaled
-  // since. They decide the unit, so it is the same in every part.
+  // since. They decide the unit, so it is the same in every part. From numerics 4 on, set weights need none.
   double gain = 1;
   std::optional<double> largest_set;
   MYELIN_FIELDS(tick, frozen, gain, largest_set)
@@ -32,8 +32,12 @@ struct Tally {
   void add(const Tally& more) { *this = {events + more.events, checksum + more.checksum}; }
 };
 
+class WorkingCopy;
+
 class PlasticProjection {
  public:
+  // Weights in one unit have only band 0, and floats those of weight_bands.h.
+  using SumsOfBand = std::function<StripSums(std::uint32_t)>;
   enum class Pass : std::uint8_t { kLearning, kAmending, kPreview };
 
   // `bundles` are as in PlasticSynapses.
@@ -44,8 +48,10 @@ class PlasticProjection {
   const PlasticSynapses& synapses() const { return synapses_; }
   void share_with(LearntState& learnt);
 
-  // Before the tick of `after` is opened. The change must last until that is closed.
-  void amend(const ProjectionChange& change, const Amendment& after);
+  // Before the tick of `after` is opened. The change must last until that is closed. `groups` has the
+  // synapses of all the model's projection, these among them.
+  void amend(const ProjectionChange& change, const Amendment& after,
+             const std::vector<const PlasticSynapses*>& groups);
   void open(Tick tick, const Intake& intake) { rule_->open(tick, intake); }
   // Before any pass but the first, beside which it may run. Returns what it adds to the digest.
   std::uint32_t take_spikes(Tick tick) { return visits_.open(tick); }
@@ -55,12 +61,12 @@ class PlasticProjection {
   // Finds the rows of a pass of the open tick. Without `sending`, no input is wanted.
   void begin(Pass pass, Tick tick, bool sending);
   Load load_of(std::uint32_t strip) const;
-  bool sends() const { return sends_; }
-  float unit_sent() const { return static_cast<float>(unit_under(amendment_)); }
+  // None if its weights are floats.
+  std::optional<float> unit_sent() const;
   // For a thread that is about to visit so many rows, in a pass that threads may share.
   void warm(std::uint32_t strip, std::uint32_t rows, bool is_shared) const;
-  // For every part of the rows in every strip, on any threads. `sums` are needed if it sends().
-  Tally visit(std::uint32_t strip, NeuronRange rows, const StripSums* sums);
+  // For every part of the rows in every strip, on any threads.
+  Tally visit(std::uint32_t strip, NeuronRange rows, const SumsOfBand& sums_of);
   void end_visits(Tick tick) { rule_->end_visits(tick); }
   // As in Learning.
   void close(Tick tick, NeuronRange slots, std::span<const NeuronId> fired);
@@ -87,6 +93,7 @@ class PlasticProjection {
     return {part, part.model.projections[index_], spec_, synapses_};
   }
   double unit_under(const Amendment& amendment) const;
+  bool has_floats(const Amendment& amendment) const { return sets_floats_ && amendment.largest_set; }
   void keep_first_weights();
   bool uses_kernel() const;
   double subrow_size(std::uint32_t strip) const;  // on average
@@ -102,9 +109,12 @@ class PlasticProjection {
   std::uint32_t update(std::uint32_t visit, const SynapseValues& values, SentWeights* sent, Scratch& scratch);
   std::uint32_t write(std::uint32_t seed, Scratch& scratch);
   std::uint32_t amend_source(NeuronId source, Scratch& scratch);
+  std::uint32_t amend_floats(NeuronId source, std::vector<Synapse>& listed);
+  Tally visit_floats(std::uint32_t strip, NeuronRange rows, const SumsOfBand& sums_of, WorkingCopy& copy);
 
   const std::uint32_t index_;
   const Plasticity spec_;  // in steps
+  const bool sets_floats_;
   PlasticSynapses synapses_;
   std::unique_ptr<PlasticityRule> rule_;
   Visits visits_;
@@ -113,6 +123,7 @@ class PlasticProjection {
   Amendment amendment_;
   // Those of the open tick, until they are made, and what each leads to.
   std::vector<std::pair<const ProjectionChange*, Amendment>> changes_;
+  std::vector<const PlasticSynapses*> groups_;
   std::vector<std::uint32_t> first_weights_;  // for going back to before any was set
 
   std::array<VisitPlan, 2> plans_;  // by the tick's parity

@@ -7,7 +7,7 @@
 #define MYELIN_ENGINE_ROUNDS_INL_H
 #endif
 
-#include "engine/plasticity/doubles-inl.h"
+#include "engine/doubles-inl.h"
 #include "engine/plasticity/lanes-inl.h"
 #include "engine/plasticity/pairing.h"
 

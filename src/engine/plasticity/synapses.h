@@ -54,7 +54,7 @@ struct PlasticSynapses {
   Buffer<std::uint16_t> targets;         // counting from the strip's first
   Buffer<std::uint8_t> far_targets;      // their third bytes, if strips are so wide
   Buffer<std::uint16_t> narrow_weights;  // only under numerics 1
-  Buffer<std::uint32_t> wide_weights;    // instead
+  Buffer<std::uint32_t> wide_weights;    // instead; the bits of floats in set_weights.cpp
   Buffer<std::uint8_t> eligibilities;    // under dopamine
 
   std::uint32_t size() const { return starts[starts.size() - 1]; }
@@ -120,6 +120,9 @@ inline std::uint32_t dither_seed(std::uint32_t row, Tick tick) {
   return (bits ^ bits >> 29U) * 0xbf58476d1ce4e5b9 >> 32U;
 }
 inline std::uint32_t dither_of(std::uint32_t seed, std::uint32_t slot) { return seed + slot * kStir; }
+inline std::uint32_t dithered(double weight, std::uint32_t dither) {
+  return static_cast<std::uint32_t>(weight + 1.0 * (dither >> (32 - kDitherBits)) / (1U << kDitherBits));
+}
 
 // What a write adds to the digest: a sum, so that writes count the same in any order.
 inline std::uint32_t checksum_of(std::uint32_t written, std::uint32_t dither) {

@@ -3,10 +3,6 @@
 namespace myelin::engine {
 namespace {
 
-std::uint32_t dithered(double weight, std::uint32_t dither) {
-  return static_cast<std::uint32_t>(weight + 1.0 * (dither >> (32 - kDitherBits)) / (1U << kDitherBits));
-}
-
 // Aligned and padded for vectors.
 template <class T>
 std::span<T> room_in(std::vector<T>& memory, std::size_t size) {

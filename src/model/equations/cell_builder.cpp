@@ -162,7 +162,16 @@ void CellBuilder::set_threshold(std::string_view text) {
   cell_.threshold = value.id;
 }
 
-std::vector<Assignment> CellBuilder::assignments_in(std::string_view text) {
+std::vector<NodeIndex> CellBuilder::visit(NodeIndex root, std::string_view where) {
+  std::vector<NodeIndex> nodes = graph_.needed_by({&root, 1});
+  if ((node_visits_ += nodes.size()) > kMostNodeVisits) {
+    throw TextError(where, past_limit(kMostNodeVisits,
+                                      "for the operations of each assignment and initial value, summed"));
+  }
+  return nodes;
+}
+
+std::vector<Assignment> CellBuilder::assignments_in(std::string_view text, bool heeds_refractoriness) {
   std::vector<Assignment> assignments;
   for (const Statement& statement : parse_assignments(text)) {
     const Value target = look_up(statement.name);
@@ -174,6 +183,9 @@ std::vector<Assignment> CellBuilder::assignments_in(std::string_view text) {
     }
     Value value = build(statement.value, Randomness::kDraws);
     if (statement.sign != "=") value = call(statement.sign.substr(0, 1), std::array{target, value});
+    if (heeds_refractoriness && cell_.variables[target.node().index].unless_refractory)
+      value = if_else(graph_.leaf(Op::kWasRefractory), target, value);
+    visit(value.id, statement.name);
     rewrite_after(graph_, {&value.id}, assignments);
     std::erase_if(assignments,
                   [&](const Assignment& earlier) { return earlier.variable == target.node().index; });
@@ -183,8 +195,22 @@ std::vector<Assignment> CellBuilder::assignments_in(std::string_view text) {
   return assignments;
 }
 
+bool CellBuilder::is_written_as_condition(const Expression& expression) const {
+  const Token& last = expression.postfix.back();
+  const auto named = definitions_.find(last.text);
+  if (last.kind == Token::Kind::kName && named != definitions_.end())
+    return is_written_as_condition(named->second->value);
+  constexpr std::array kConditions = {"<", "<=", ">", ">=", "==", "!=", "not", "and", "or"};
+  return std::ranges::count(kConditions, last.text) != 0;
+}
+
 void CellBuilder::set_refractory(std::string_view text) {
-  cell_.refractory = build(parse_expression(text), Randomness::kNone).id;
+  const Expression expression = parse_expression(text);
+  Value value = build(expression, Randomness::kNone);
+  // A step tells a time from a condition by its last operation, and int(x > 0) has none of its own.
+  if (is_condition(value.node().op) && !is_written_as_condition(expression))
+    value = operation(Op::kMultiply, value, graph_.number(1));
+  cell_.refractory = value.id;
 }
 
 void CellBuilder::set_initial(std::size_t variable, std::string_view text) {
@@ -194,7 +220,7 @@ void CellBuilder::set_initial(std::size_t variable, std::string_view text) {
   cell_.variables[variable].initial = value.id;
   const NodeIndex own = graph_.leaf(Op::kVariable, variable).id;
   for (const Variable& earlier : std::span(cell_.variables).first(variable + 1)) {
-    if (earlier.initial && std::ranges::binary_search(graph_.needed_by({&*earlier.initial, 1}), own)) {
+    if (earlier.initial && std::ranges::binary_search(visit(*earlier.initial, text), own)) {
       throw TextError(
           text,
           fmt::format(
@@ -206,6 +232,7 @@ void CellBuilder::set_initial(std::size_t variable, std::string_view text) {
 
 OwnCell CellBuilder::finish(std::optional<Method> method) {
   cell_.nodes = graph_.nodes();
+  node_visits_ += visits_to_fit(cell_);
   Misfit last;
   for (const Method tried :
        method ? std::vector{*method} : std::vector{Method::kExact, Method::kEuler, Method::kHeun}) {

@@ -19,14 +19,19 @@ class CellBuilder {
   const std::vector<Variable>& variables() const { return cell_.variables; }
 
   void set_threshold(std::string_view text);
-  void set_reset(std::string_view text) { cell_.reset = assignments_in(text); }
-  void set_each_step(std::string_view text) { cell_.each_step = assignments_in(text); }
+  void set_reset(std::string_view text) { cell_.reset = assignments_in(text, false); }
   void set_refractory(std::string_view text);
   void set_refractory(double time) { cell_.refractory = graph_.number(time).id; }
+  // After set_refractory().
+  void set_each_step(std::string_view text) {
+    cell_.each_step = assignments_in(text, cell_.refractory.has_value());
+  }
   void set_initial(std::size_t variable, std::string_view text);
   // Without a method, it takes the first of exact, euler and heun that fits. The cell has no name or
   // receptors yet.
   OwnCell finish(std::optional<Method> method);
+  // The work that all this has taken.
+  std::size_t node_visits() const { return node_visits_; }
 
  private:
   enum class Randomness : std::uint8_t { kNone, kNoise, kDraws };
@@ -36,7 +41,10 @@ class CellBuilder {
   Value look_up(std::string_view name);
   Value define(const Statement& statement, std::string_view use);
   Value draw(const Token& token);
-  std::vector<Assignment> assignments_in(std::string_view text);
+  std::vector<Assignment> assignments_in(std::string_view text, bool heeds_refractoriness);
+  bool is_written_as_condition(const Expression& expression) const;
+  // Returns the nodes of `root`, and counts them as visited.
+  std::vector<NodeIndex> visit(NodeIndex root, std::string_view where);
 
   OwnCell cell_;
   Graph graph_;
@@ -45,6 +53,7 @@ class CellBuilder {
   std::map<std::string_view, const Statement*> definitions_;  // of the named expressions
   std::vector<std::string_view> being_defined_;
   std::uint32_t draws_ = 0;
+  std::size_t node_visits_ = 0;
 };
 
 }  // namespace myelin::equations

@@ -88,7 +88,7 @@ Value power(Value base, Value exponent) {
     const Value product = whole_power(base, static_cast<unsigned>(std::abs(number)));
     return number < 0 ? one / product : product;
   }
-  const Value size = operation(Op::kExp, exponent * operation(Op::kLog, operation(Op::kAbs, base)));
+  const Value size = operation(Op::kPower, operation(Op::kAbs, base), exponent);
   // A negative base has only whole powers.
   const Value undefined = operation(Op::kSqrt, -one);
   const Value is_whole = operation(Op::kEqual, exponent, operation(Op::kFloor, exponent));
@@ -137,7 +137,7 @@ const std::vector<Function>& functions() {
       {"exprel", 1, plain<Op::kExprel>},
       {"expm1", 1, [](Arguments x) { return exp_minus_one(x[0]); }},
       {"log", 1, plain<Op::kLog>},
-      {"log10", 1, [](Arguments x) { return plain<Op::kLog>(x) * std::numbers::log10e; }},
+      {"log10", 1, plain<Op::kLog10>},
       {"sin", 1, plain<Op::kSin>},
       {"cos", 1, plain<Op::kCos>},
       {"tan", 1, [](Arguments x) { return tangent(x[0]); }},

@@ -3,6 +3,9 @@
 namespace myelin::equations {
 
 // A run stores the equations of its cells, so a change here leaves stored runs as they are.
+//
+// As in NEST, a spike fixes its `refractory_time`: to the microsecond, and then up to steps. It counts from
+// the start of the spike's step, and half a step more keeps rounding from taking one off.
 std::string_view library_text() {
   return R"toml(
 [[cell]]
@@ -18,13 +21,17 @@ dg_nmda/dt = -g_nmda/tau_nmda
 dg_gaba_a/dt = -g_gaba_a/tau_gaba_a
 dg_gaba_b/dt = -g_gaba_b/tau_gaba_b
 block : 1
+refractory_time : 1
 """
 # With the block fixed for a step, v can take a step that no conductance makes unstable.
 each_step = "block = 1/(1 + mg/3.57*exp(-0.062*v))"
 method = "exponential_euler"
 threshold = "v >= v_thresh"
-reset = "v = v_reset"
-refractory = "ceil(tau_refrac/dt + 0.999)*dt"
+reset = """
+v = v_reset
+refractory_time = (ceil((floor(1000*tau_refrac + 0.5) - 0.501)/(1000*dt)) + 1.5)*dt
+"""
+refractory = "refractory_time"
 receptors = { ampa = "g_ampa", nmda = "g_nmda", gaba_a = "g_gaba_a", gaba_b = "g_gaba_b" }
 initial = { v = "v_rest" }
 [cell.params]
@@ -91,6 +98,7 @@ di2/dt = (exp(1)*rise2 - i2)/tau_syn2; drise2/dt = -rise2/tau_syn2
 di3/dt = (exp(1)*rise3 - i3)/tau_syn3; drise3/dt = -rise3/tau_syn3
 di4/dt = (exp(1)*rise4 - i4)/tau_syn4; drise4/dt = -rise4/tau_syn4
 v_before : 1
+refractory_time : 1
 """
 each_step = "v_before = v"
 method = "exact"
@@ -100,8 +108,9 @@ v = E_L + voltage_reset_fraction*(v_before - E_L) + voltage_reset_add
 th_spike = th_spike*exp(-th_spike_decay*t_ref) + th_spike_add
 asc1 = asc1*asc_r1*exp(-asc_decay1*t_ref) + asc_amp1
 asc2 = asc2*asc_r2*exp(-asc_decay2*t_ref) + asc_amp2
+refractory_time = (ceil((floor(1000*t_ref + 0.5) - 0.501)/(1000*dt)) + 1.5)*dt
 """
-refractory = "ceil(t_ref/dt + 0.999)*dt"
+refractory = "refractory_time"
 receptors = { syn1 = "rise1", syn2 = "rise2", syn3 = "rise3", syn4 = "rise4" }
 initial = { v = "E_L" }
 [cell.params]
@@ -139,13 +148,17 @@ dg1/dt = (exp(1)*rise1 - g1)/tau_syn1; drise1/dt = -rise1/tau_syn1
 dg2/dt = (exp(1)*rise2 - g2)/tau_syn2; drise2/dt = -rise2/tau_syn2
 dg3/dt = (exp(1)*rise3 - g3)/tau_syn3; drise3/dt = -rise3/tau_syn3
 dg4/dt = (exp(1)*rise4 - g4)/tau_syn4; drise4/dt = -rise4/tau_syn4
+refractory_time : 1
 """
 each_step = "v = max(v, V_min)"
 method = "rk4"
 max_step = 0.25
 threshold = "rand() < -expm1(-lambda_0*dt*exp((v - V_th)/tau_V))"
-reset = "v = V_reset; I_dep = A1; I_adap += A2"
-refractory = "ceil(t_ref/dt + 0.999)*dt"
+reset = """
+v = V_reset; I_dep = A1; I_adap += A2
+refractory_time = (ceil((floor(1000*t_ref + 0.5) - 0.501)/(1000*dt)) + 1.5)*dt
+"""
+refractory = "refractory_time"
 receptors = { syn1 = "rise1", syn2 = "rise2", syn3 = "rise3", syn4 = "rise4" }
 initial = { v = "E_L" }
 [cell.params]

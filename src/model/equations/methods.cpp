@@ -53,6 +53,7 @@ class Equations {
   Value zero_;
   double step_ = 1;
   Value refractory_;
+  std::size_t standing_alone_ = 0;  // the first so many rows are known to
 };
 
 Values Equations::each(const std::function<Value(std::size_t)>& of_row) const {
@@ -98,10 +99,8 @@ bool Equations::stands_alone(std::size_t row) {
 
 // Exponential Euler is then exact, even if the factors change from step to step.
 bool Equations::all_stand_alone() {
-  for (std::size_t row = 0; row < size(); ++row) {
-    if (!stands_alone(row)) return false;
-  }
-  return true;
+  while (standing_alone_ < size() && stands_alone(standing_alone_)) ++standing_alone_;
+  return standing_alone_ == size();
 }
 
 std::optional<std::string> Equations::noise_misfit(std::size_t row) {
@@ -273,6 +272,14 @@ std::optional<Misfit> misfit_of(const OwnCell& cell) {
     }
   }
   return std::nullopt;
+}
+
+std::size_t visits_to_fit(const OwnCell& cell) {
+  Graph graph(cell.nodes);
+  Equations equations(cell, graph);
+  std::size_t visits = 0;
+  for (std::size_t row = 0; row < cell.variables.size(); ++row) visits += equations.node_visits(row);
+  return visits;
 }
 
 Increments integrate(const OwnCell& cell, Graph& graph, double step, Value refractory) {

@@ -17,6 +17,8 @@ struct Misfit {
   std::string cause;
 };
 std::optional<Misfit> misfit_of(const OwnCell& cell);
+// Of nodes, in finding that out.
+std::size_t visits_to_fit(const OwnCell& cell);
 
 // The matrix M of the equations dx/dt = M x + b, row by row. A step of length h adds G x + F b, where G is
 // exp(M h) - 1, and F the integral of exp(M s) up to h. The entries of G and then F, for each system in turn,

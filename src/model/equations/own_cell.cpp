@@ -16,8 +16,9 @@ namespace {
 void check_nodes(const OwnCell& cell) {
   std::set<std::pair<Op, std::uint32_t>> seen;
   for (NodeIndex id = 0; const auto& [op, operands, index, number] : cell.nodes) {
-    MYELIN_WELL_FORMED(op <= Op::kNoise || (op >= Op::kNegate && op <= Op::kNot) ||
-                       (op >= Op::kAdd && op <= Op::kOr) || op == Op::kSelect);
+    MYELIN_WELL_FORMED(op <= Op::kNoise || op == Op::kWasRefractory ||
+                       (op >= Op::kNegate && op <= Op::kLog10) || (op >= Op::kAdd && op <= Op::kPower) ||
+                       op == Op::kSelect);
     MYELIN_WELL_FORMED(operands.size() == operand_count(op));
     for (const NodeIndex operand : operands) MYELIN_WELL_FORMED(operand < id);
     MYELIN_WELL_FORMED(op != Op::kParameter || index < cell.parameters.size());
@@ -29,10 +30,6 @@ void check_nodes(const OwnCell& cell) {
     MYELIN_WELL_FORMED(op == Op::kNumber || !operands.empty() || seen.emplace(op, index).second);
     ++id;
   }
-}
-
-bool receives(const OwnCell& cell, std::uint32_t variable) {
-  return std::ranges::count(cell.receptors, variable, &Receptor::variable) != 0;
 }
 
 bool reads_arrivals(const OwnCell& cell, NodeIndex root) {
@@ -47,6 +44,10 @@ bool reads_arrivals(const OwnCell& cell, NodeIndex root) {
 }
 
 }  // namespace
+
+bool receives(const OwnCell& cell, std::uint32_t variable) {
+  return std::ranges::count(cell.receptors, variable, &Receptor::variable) != 0;
+}
 
 bool takes_arrivals_at_once(const OwnCell& cell) {
   const auto may_lose = [&](const Receptor& receptor) {
@@ -70,7 +71,8 @@ void check_decoded(const OwnCell& cell) {
   MYELIN_WELL_FORMED(cell.parameters.size() <= kMostNames && cell.expressions.size() <= kMostNames);
   check_nodes(cell);
   const Graph graph(cell.nodes);
-  const auto check_value = [&](std::optional<NodeIndex> id, Leaves forbidden) {
+  const auto check_value = [&](std::optional<NodeIndex> id, Leaves forbidden, bool in_each_step = false) {
+    if (!in_each_step || !cell.refractory) forbidden |= leaves(Op::kWasRefractory);
     MYELIN_WELL_FORMED(!id || (*id < cell.nodes.size() && (graph.leaves_of(*id) & forbidden) == 0));
   };
   std::set<std::string_view> names;
@@ -99,7 +101,7 @@ void check_decoded(const OwnCell& cell) {
     MYELIN_WELL_FORMED(list->size() <= cell.variables.size());
     for (const Assignment& assignment : *list) {
       MYELIN_WELL_FORMED(assignment.variable < cell.variables.size());
-      check_value(assignment.value, leaves(Op::kNoise));
+      check_value(assignment.value, leaves(Op::kNoise), list == &cell.each_step);
     }
   }
   MYELIN_WELL_FORMED(cell.method <= Method::kHeun && !misfit_of(cell));

@@ -13,7 +13,8 @@ namespace myelin::equations {
 inline constexpr std::size_t kMostTextBytes = 65'536;  // of each text
 inline constexpr std::size_t kMostDepth = 64;
 inline constexpr std::size_t kMostNodes = 4096;
-// Fitting a method goes through each equation once for each variable or noise in it.
+// Fitting a method goes through each equation once for each variable or noise in it. Assignments and initial
+// values may take as many again.
 inline constexpr std::size_t kMostNodeVisits = 1 << 21;
 inline constexpr std::size_t kMostVariables = 64;
 inline constexpr std::size_t kMostNames = 256;  // of parameters, and of named expressions
@@ -35,6 +36,7 @@ enum class Op : std::uint8_t {
   // These two occur only in a StepGraph.
   kArrivals = 8,
   kPropagator = 9,
+  kWasRefractory = 10,  // at the end of the last step. It occurs only in `each_step`
 
   kNegate = 32,
   kAbs = 33,
@@ -46,6 +48,7 @@ enum class Op : std::uint8_t {
   kSin = 39,
   kCos = 40,
   kNot = 41,
+  kLog10 = 42,
 
   kAdd = 64,
   kSubtract = 65,
@@ -56,6 +59,7 @@ enum class Op : std::uint8_t {
   kEqual = 70,
   kAnd = 71,
   kOr = 72,
+  kPower = 73,  // of a base that is not negative
 
   kSelect = 96,
 };
@@ -113,6 +117,8 @@ struct OwnCell {
                 refractory, each_step)
 };
 
+// Whether a receptor adds to it.
+bool receives(const OwnCell& cell, std::uint32_t variable);
 // Whether a step does anything with its arrivals after adding them. If not, the next step adds them at its
 // start, which is the same arithmetic and lets a module run a tick further.
 bool takes_arrivals_at_once(const OwnCell& cell);

@@ -14,7 +14,10 @@ struct StepGraph {
   double length = 1;
   std::uint32_t variables = 0;  // the cell's own
   std::vector<float> added;     // the initial values of the others
-  // By variable: where it keeps what rounding has left out of it so far, if it does.
+  // Whether it is worked out in double precision. The state then has a second array for the rest of each
+  // value.
+  bool is_wide = false;
+  // Otherwise, by variable: where it keeps what rounding has left out of it so far, if it does.
   std::map<std::uint32_t, std::uint32_t> remainders;
   // Arrays that may overflow if the same step resets them: those of a variable that its own exponential
   // drives.
@@ -29,11 +32,12 @@ struct StepGraph {
   std::vector<NodeIndex> probed;
 
   std::uint32_t state_size() const { return variables + added.size(); }
+  std::uint32_t arrays() const { return state_size() * (is_wide ? 2 : 1); }
   Value add_remainder(std::uint32_t variable);
 };
 
 // `known` gives a constant's value if all cells have it for the whole run. That only saves arrays and work.
-StepGraph step_of(const OwnCell& cell, double length,
+StepGraph step_of(const OwnCell& cell, double length, std::uint32_t numerics,
                   const std::function<std::optional<double>(const StepGraph&, NodeIndex)>& known);
 
 }  // namespace myelin::equations

@@ -1,6 +1,7 @@
 #include "model/equations/stored_times.h"
 
 #include <algorithm>
+#include <set>
 
 namespace myelin::equations {
 namespace {
@@ -67,6 +68,37 @@ bool stores_time(const OwnCell& cell, const Assignment& assignment, Graph& graph
          std::ranges::count(cell.each_step, assignment.variable, &Assignment::variable) == 0;
 }
 
+Value in_single_precision(Value value) {
+  const Value high = split_time(value).first;
+  return if_else(operation(Op::kEqual, high, high), high, value);  // an infinite one splits into NaN
+}
+
+// In double precision 0.7 - 0.4 is less than 0.3, fifty steps of 0.1 are less than 5, and a current of 0.7,
+// which is a float, is less than 0.7. In single precision they are equal, as their author means them to be.
+void compare_clocks_coarsely(const OwnCell& cell, const Elapsed& elapsed,
+                             const std::vector<NodeIndex*>& roots, Graph& graph) {
+  std::set<NodeIndex> coarse = {graph.leaf(Op::kCurrent).id};
+  for (std::uint32_t index = 0; const Variable& variable : cell.variables) {
+    const NodeIndex id = graph.leaf(Op::kVariable, index++).id;
+    if (elapsed.contains(id) || (variable.slope && graph.at(*variable.slope).is(1))) coarse.insert(id);
+  }
+  const auto is_coarse = [&](NodeIndex id) { return coarse.contains(id); };
+  const auto is_fine = [&](NodeIndex id) {
+    return !is_coarse(id) && graph.at(id).uses(~(kConstants | leaves(Op::kTime)));
+  };
+  rewrite(graph, roots, [&](Value part) {
+    const Node node = part.node();
+    if (std::ranges::none_of(node.operands, is_coarse) || std::ranges::any_of(node.operands, is_fine))
+      return part;
+    if (node.op < Op::kLess || node.op > Op::kEqual) {
+      coarse.insert(part.id);
+      return part;
+    }
+    const Value left = in_single_precision(graph.at(node.operands[0]));
+    return operation(node.op, left, in_single_precision(graph.at(node.operands[1])));
+  });
+}
+
 }  // namespace
 
 void keep_stored_times_precise(const OwnCell& cell, StepGraph& step) {
@@ -75,6 +107,10 @@ void keep_stored_times_precise(const OwnCell& cell, StepGraph& step) {
   for (const Assignment& assignment : cell.reset) {
     if (!stores_time(cell, assignment, graph)) continue;
     const Value stored = graph.leaf(Op::kVariable, assignment.variable);
+    if (step.is_wide) {
+      elapsed[stored.id] = graph.leaf(Op::kTime) - stored;
+      continue;
+    }
     const Value remainder = step.add_remainder(assignment.variable);
     const auto [high, low] = split_time(graph.at(assignment.value));
     std::ranges::find(step.reset, assignment.variable, &Assignment::variable)->value = high.id;
@@ -83,12 +119,12 @@ void keep_stored_times_precise(const OwnCell& cell, StepGraph& step) {
     const Value coarse = now_high - stored;
     elapsed[stored.id] = coarse + (now_low - remainder);
   }
-  if (elapsed.empty()) return;
   std::vector<NodeIndex*> roots = {&step.fires};
   for (Assignment& assignment : step.update) roots.push_back(&assignment.value);
   for (Assignment& assignment : step.reset) roots.push_back(&assignment.value);
   for (NodeIndex& probed : step.probed) roots.push_back(&probed);
-  rewrite(graph, roots, TimeDifferences(std::move(elapsed)));
+  if (!elapsed.empty()) rewrite(graph, roots, TimeDifferences(elapsed));
+  if (step.is_wide) compare_clocks_coarsely(cell, elapsed, roots, graph);
 }
 
 }  // namespace myelin::equations

@@ -6,6 +6,7 @@
 namespace myelin::equations {
 
 // Gives each such variable a remainder, and makes sums and comparisons with t - last in them use it.
+// A wide step needs no remainder, and compares times as the others do.
 void keep_stored_times_precise(const OwnCell& cell, StepGraph& step);
 
 }  // namespace myelin::equations

@@ -22,11 +22,22 @@ void drop(std::shared_ptr<Socket>& attempt) {
 
 Dialer::Dialer(asio::io_context& io, Address address, std::function<void(Socket)> connected,
                std::function<void(const std::string&)> failed)
-    : address_(std::move(address)), connected_(std::move(connected)), failed_(std::move(failed)), timer_(io) {
+    : connected_(std::move(connected)), failed_(std::move(failed)), timer_(io) {
+  move_to(std::move(address));
+}
+
+void Dialer::move_to(Address address) {
+  const bool was_busy = busy_;
+  cancel();
+  address_ = std::move(address);
+  look_up_.reset();
+  endpoints_.clear();
+  next_look_up_ = {};
   if (const auto literal = literal_address(address_.host)) {
     endpoints_.emplace_back(*literal, address_.port);
     next_look_up_ = Clock::time_point::max();
   }
+  if (was_busy) dial();
 }
 
 void Dialer::dial() {

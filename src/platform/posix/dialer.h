@@ -21,6 +21,8 @@ class Dialer {
   // Exactly one handler follows, later, unless cancel() comes first.
   void dial();
   void cancel();
+  // A call that is under way begins again there.
+  void move_to(Address address);
   bool busy() const { return busy_; }
 
  private:

@@ -10,6 +10,9 @@ namespace myelin::posix {
 inline constexpr std::uint32_t kTransportVersion = 4;
 inline constexpr std::size_t kMaxGreetingBytes = 256;
 
+// The error of a connection to a node of another release has these words.
+inline constexpr std::string_view kRunsAnotherRelease = "it runs myelin";
+
 // Each side numbers the nodes by its own cluster file, so only the names say who is who.
 // Every release must be able to read this, so it takes no more fields.
 struct Greeting {

@@ -14,26 +14,42 @@ namespace {
 constexpr std::size_t kMaxStrangers = 512;
 constexpr auto kPauseAfterError = std::chrono::milliseconds(10);
 
+// Throws std::system_error.
+void bind_to(const Address& address, auto& acceptor) {
+  // On its own machine a name often stands for a loopback address, which no other machine could reach.
+  auto local = literal_address(address.host);
+  if (local) {
+    acceptor.open(asio::ip::tcp::endpoint(*local, 0).protocol());
+  } else if (std::error_code no_ipv6; acceptor.open(asio::ip::tcp::v6(), no_ipv6), no_ipv6) {
+    acceptor.open(asio::ip::tcp::v4());
+    local = asio::ip::address_v4::any();
+  } else {
+    acceptor.set_option(asio::ip::v6_only(false));
+    local = asio::ip::address_v6::any();
+  }
+  close_on_exec(acceptor.native_handle());
+  acceptor.set_option(Socket::reuse_address(true));
+  acceptor.bind({*local, address.port});
+}
+
 }  // namespace
+
+bool has_listener(const Address& address) {
+  asio::io_context io;
+  asio::basic_socket_acceptor<asio::ip::tcp, Executor> acceptor(io);
+  try {
+    bind_to(address, acceptor);
+    return false;
+  } catch (const std::system_error& error) {
+    return error.code() == asio::error::address_in_use;
+  }
+}
 
 Listener::Listener(asio::io_context& io, const Address& address, const TlsContext& tls,
                    TaskThread& handshakes, OnCall on_call)
     : acceptor_(io), pause_(io), tls_(tls), handshakes_(handshakes), on_call_(std::move(on_call)) {
   try {
-    // On its own machine a name often stands for a loopback address, which no other machine could reach.
-    auto local = literal_address(address.host);
-    if (local) {
-      acceptor_.open(asio::ip::tcp::endpoint(*local, 0).protocol());
-    } else if (std::error_code no_ipv6; acceptor_.open(asio::ip::tcp::v6(), no_ipv6), no_ipv6) {
-      acceptor_.open(asio::ip::tcp::v4());
-      local = asio::ip::address_v4::any();
-    } else {
-      acceptor_.set_option(asio::ip::v6_only(false));
-      local = asio::ip::address_v6::any();
-    }
-    close_on_exec(acceptor_.native_handle());
-    acceptor_.set_option(Socket::reuse_address(true));
-    acceptor_.bind({*local, address.port});
+    bind_to(address, acceptor_);
     acceptor_.listen();
   } catch (const std::system_error& error) {
     throw RunError(

@@ -123,6 +123,13 @@ bool Network::add_peer(const Address& address) {
   return true;
 }
 
+void Network::move_peer(NodeId node, const Address& address) {
+  addresses_.at(node) = address;
+  for (const auto& link : links_[node]) {
+    if (link) link->move_to(address);
+  }
+}
+
 bool Network::has_present_to_send() const {
   return std::ranges::any_of(links_, [](const auto& to_node) {
     return std::ranges::any_of(std::array{Channel::kUrgent, Channel::kBulk, Channel::kInputLog},

@@ -23,6 +23,7 @@ class Network {
   std::size_t backlog(Peer to, Channel channel);
   std::uint64_t bytes_received(Peer from, Channel channel);
   bool add_peer(const Address& address);
+  void move_peer(NodeId node, const Address& address);
   void impair_links(const LinkConditions& conditions);
   // A node's own address.
   Endpoint local() const;

@@ -89,10 +89,9 @@ void PeerLink::call(Socket socket) {
 void PeerLink::check_answer(const Greeting& greeting) const {
   if (!greeting.is_of_this_release()) {
     // Before protocol 3 a greeting named no release.
-    throw DecodeError(
-        fmt::format("it runs myelin {} with protocol {}, and this is myelin {} with protocol {}",
-                    greeting.version < 3 ? "0.1.0" : greeting.release, greeting.version, MYELIN_VERSION,
-                    kTransportVersion));
+    throw DecodeError(fmt::format("{} {} with protocol {}, and this is myelin {} with protocol {}",
+                                  kRunsAnotherRelease, greeting.version < 3 ? "0.1.0" : greeting.release,
+                                  greeting.version, MYELIN_VERSION, kTransportVersion));
   }
   if (greeting.from_name != address_.name) {
     throw DecodeError(fmt::format("node {} answers at the address of node {}: do the cluster files differ?",

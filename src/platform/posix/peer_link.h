@@ -48,6 +48,8 @@ class PeerLink {
   std::size_t backlog() const;
   std::uint64_t bytes_received() const { return connection_ ? connection_->bytes_received() : 0; }
 
+  // A connection that stands goes on.
+  void move_to(const Address& address) { dialer_.move_to(address_ = address); }
   // The node has called us.
   void answer(const std::shared_ptr<Connection>& connection, const Greeting& greeting);
 

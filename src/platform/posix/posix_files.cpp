@@ -142,7 +142,8 @@ class PosixFiles final : public Files {
   Bytes read_part(const std::string& path, std::size_t offset, std::size_t size) override {
     const fs::path file = locate(path);
     try {
-      return Descriptor(file, O_RDONLY).read_part(offset, size);
+      // Opening a pipe in a received folder would otherwise wait for a writer.
+      return Descriptor(file, O_RDONLY | O_NONBLOCK).read_part(offset, size);
     } catch (const DiskError&) {
       std::error_code unknown;
       if (fs::exists(file, unknown) || unknown) ++failed_reads_;

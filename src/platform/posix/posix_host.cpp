@@ -107,6 +107,7 @@ class AsioHost final : public PosixHost {
     return network_.bytes_received(from, channel);
   }
   bool add_peer(const Address& address) override { return network_.add_peer(address); }
+  void move_peer(NodeId node, const Address& address) override { network_.move_peer(node, address); }
   void impair_links(const LinkConditions& conditions) override { network_.impair_links(conditions); }
   std::uint64_t repeated_packets() override { return ticks_ ? ticks_->repeated_packets() : 0; }
   std::string connection_error(NodeId node) override { return network_.connection_error(node); }

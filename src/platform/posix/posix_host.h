@@ -35,4 +35,9 @@ class PosixHost : public Host {
   virtual std::string connection_error(NodeId node) = 0;
 };
 
+namespace posix {
+// Whether a process on this machine listens where a node with that address would.
+bool has_listener(const Address& address);
+}  // namespace posix
+
 }  // namespace myelin

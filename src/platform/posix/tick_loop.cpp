@@ -134,6 +134,12 @@ void TickLoop::close_client(Peer client) {
   post([this, client] { clients_.close(client); });
 }
 
+Nanos TickLoop::since_boot() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
+
 void TickLoop::drive(std::shared_ptr<TickActor> actor) {
   post([this, actor = std::move(actor)]() mutable {
     actor_ = std::move(actor);

@@ -35,6 +35,7 @@ class TickLoop final : public TickHost {
   void post_back(std::function<void()> task) override { node_thread_.post(std::move(task)); }
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override;
   Nanos now() override { return monotonic_now(); }
+  Nanos since_boot() override;
   void offer_core(unsigned thread) override { compute_threads_.offer_core(thread); }
   std::optional<unsigned> core() override { return present_core(); }
   bool move_off(std::span<const unsigned> cores) override { return leave_cores(cores); }

@@ -23,9 +23,10 @@ def test_steps_at_the_same_time_log_no_values_for_ticks_that_they_were_not_sent_
 
     def step(robot, ticks, value):
         first = robot.tick()
-        sent.update((tick, value) for tick in range(first, first + ticks) if value)
         with contextlib.suppress(*REFUSALS):
             robot.step(ticks, {"touch": [value] * 4} if value else {})
+            first = robot.stepped - ticks  # the other's step may have ended before this one began
+        sent.update((tick, value) for tick in range(first, first + ticks) if value)
 
     with job, job.connect() as run, ThreadPoolExecutor() as pool:
         for short, long in [(1, 2), (3, 4), (5, 6), (0, 7), (0, 8), (0, 9)]:  # 0 only closes its ticks

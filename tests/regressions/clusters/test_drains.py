@@ -82,6 +82,19 @@ def test_a_drained_node_gets_no_work_until_that_is_undone(cli):
     cli(*words("third", 64, "--nodes", 4))
 
 
+def test_a_restart_ends_neither_a_drain_nor_its_undoing(cli):
+    lab = SharedLab(cli, 4).start()
+    cli.write(pacemaker())
+    drain(lab, 0)
+    lab.kill(0)
+    lab.start(0)
+    assert "drained" in cli(*words("run", 64, "--nodes", 4), status=1).stderr
+    drain(lab, 0, "--undo")
+    lab.kill(0)
+    lab.start(0)
+    cli(*words("run", 64, "--nodes", 4, "--wait"))
+
+
 def test_a_node_and_a_folder_that_missed_an_addition_learn_of_it(cli):
     lab = SharedLab(cli, 5)
     lab.relist(0, 1, 2)

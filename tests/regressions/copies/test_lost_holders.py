@@ -98,7 +98,7 @@ def test_the_record_of_a_finished_fork_is_recomputed_without_its_parent(cli):
     cli("delete", "parent", "--yes")
     digest = cli.digest("run")
     lab.kill(3, 4)
-    lab.relist(0, 1, 2)
+    lab.retire(3, 4)
     assert "recomputed modules a, b" in cli("resume", "run").stderr
     await_verified(cli, "run")
     assert cli.digest("run") == digest

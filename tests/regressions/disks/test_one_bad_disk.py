@@ -99,7 +99,7 @@ def test_one_unreadable_input_log_does_not_block_resume(cli):
     (log,) = cli.folder.glob("run/nodes/node2/*/input-log/input.log")
     log.chmod(0)  # which stands in for a bad sector
 
-    resume = refused_and_then_without("node2", cli, "resume", "run", "--ticks", 2000)
+    resume = attempt(cli, "resume", "run", "--ticks", 2000, seconds=120)
     with promise():
         assert resume.returncode == 0, resume.stderr
 

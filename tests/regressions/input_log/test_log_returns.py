@@ -169,7 +169,8 @@ def test_a_holder_drops_what_it_computed_after_the_backups_of_the_members(cli, t
     lab.start()
     if third == "retired":
         time.sleep(5)  # for the repair
-        cli("stop", "run")
+        assert "--without n2" in cli("stop", "run", status=1).stderr
+        cli("stop", "run", "--without", "n2")
     with promise():
         assert_goes_on_as_its_replay_does(cli, 2000)
 

@@ -51,7 +51,7 @@ def test_an_old_projection_gives_only_the_weights_of_its_last_moment():
     weights(unread)
     sim.run(100)
     last = weights(read)
-    sim.setup(threads=1)
+    sim.setup(timestep=1.0, threads=1)
     sim.run(100)
     assert weights(read) == last != 0.5
     for call in (lambda: weights(unread), lambda: read.set(delay=2)):
@@ -64,7 +64,7 @@ def test_an_old_current_source_keeps_its_recording():
     source.inject_into(cells_of(1))
     sim.run(20)
     before = source.get_data().magnitude
-    sim.setup()
+    sim.setup(timestep=1.0)
     assert np.array_equal(source.get_data().magnitude, before)
 
 
@@ -218,7 +218,7 @@ def test_more_spike_times_than_a_model_file_holds():
 
 def test_a_step_current_acts_alike_in_the_model_and_outside_it(monkeypatch):
     def response():
-        sim.setup(threads=1)
+        sim.setup(timestep=1.0, threads=1)
         cells = cells_of(10)
         times = np.arange(0.0, 60, 3)
         sources = [sim.StepCurrentSource(times=times, amplitudes=np.sin(times / 9 + k)) for k in range(2)]
@@ -266,7 +266,7 @@ def count_spikes(current, barrier, results):
         return start(*arguments, **options)
 
     myelin.running.start = start_together
-    sim.setup(out="runs", threads=1)
+    sim.setup(timestep=1.0, out="runs", threads=1)
     cell = cells_of(1, i_offset=current)
     cell.record("spikes")
     try:

@@ -19,7 +19,7 @@ def probed(folder, stop):
 
 
 def test_the_first_change_of_a_drive_repeats_the_trial_to_the_bit(tmp_path):
-    sim.setup(out=tmp_path / "out", threads=1)
+    sim.setup(timestep=1.0, out=tmp_path / "out", threads=1)
     cells = cells_of(200, v_rest=0, v_thresh=1e6)
     cells.initialize(v=0)
     cells.record("v")
@@ -61,7 +61,7 @@ def test_ctrl_c_at_the_end_of_a_run_loses_and_doubles_no_spike(owner, name):
     reference = regular_cells()[0]
     sim.run(100)
     expected = trains(reference)
-    sim.setup(threads=1)
+    sim.setup(timestep=1.0, threads=1)
     populations = regular_cells()
     sim.run(20)
     interrupt_after(owner, name, lambda: sim.run(20))

@@ -62,7 +62,7 @@ def test_an_old_projection_gives_its_learnt_weights_or_an_error_after_setup():
     learnt = weights(plastic)
     assert min(learnt) >= 0.3
     sim.end()
-    sim.setup(threads=1)
+    sim.setup(timestep=1.0, threads=1)
     try:
         again = weights(plastic)
     except UNSUPPORTED:
@@ -187,7 +187,7 @@ def test_repeated_plastic_synapses_keep_their_own_weights():
 @pytest.mark.parametrize("kind", ["tsodyks", "stdp"])
 def test_a_saved_plastic_projection_can_be_loaded(kind):
     def connect(connector):
-        sim.setup()
+        sim.setup(timestep=1.0)
         synapse = {"weight": 0.05, "delay": 2}
         rule = stdp(0.1, **synapse) if kind == "stdp" else sim.TsodyksMarkramSynapse(U=0.2, **synapse)
         return sim.Projection(cells_of(4), cells_of(4), connector, rule)
@@ -238,7 +238,7 @@ def test_a_long_step_current_reaches_scattered_cells():
 def test_a_cluster_that_was_not_told_of_the_end_can_still_be_stopped(cli, wired, monkeypatch):
     lab = wired(3).start()
     monkeypatch.setattr(tempfile, "tempdir", str(cli.folder))
-    sim.setup(cluster="cluster.toml")
+    sim.setup(timestep=1.0, cluster="cluster.toml")
     cells_of(2)
     sim.run(100)
     lab.network.cut(["desk"], lab.listed)
@@ -248,7 +248,7 @@ def test_a_cluster_that_was_not_told_of_the_end_can_still_be_stopped(cli, wired,
 
     (folder,) = Path().glob("myelin-pynn-*/run")
     cli("stop", folder)
-    sim.setup(cluster="cluster.toml")
+    sim.setup(timestep=1.0, cluster="cluster.toml")
     cells_of(2)
     assert sim.run(10) == 10
     sim.end()
@@ -258,7 +258,7 @@ def test_a_run_that_cannot_start_says_why(cli):
     Lab(cli).start()
     start_run(cli, ring(3))
     cli.wait_for_saved("run", 100)
-    sim.setup(cluster="cluster.toml")
+    sim.setup(timestep=1.0, cluster="cluster.toml")
     cells_of(2)
     with promise(), pytest.raises(myelin.RunError, match="another run is in progress"):
         sim.run(100)
@@ -267,7 +267,7 @@ def test_a_run_that_cannot_start_says_why(cli):
 @pytest.mark.parametrize("weight", [-1.0, np.array([[-1.0, -2.0]]), np.array([[1.0, -2.0]])], ids=str)
 def test_a_depressing_synapse_has_the_time_constant_of_its_sign(weight):
     def voltages(weight, first_weight, **time_constants):
-        sim.setup(threads=1)
+        sim.setup(timestep=1.0, threads=1)
         source = sim.Population(1, sim.SpikeSourceArray(spike_times=np.arange(10.0, 300, 20)))
         cells = cells_of(2, **time_constants)
         synapse = sim.TsodyksMarkramSynapse(U=0.5, tau_rec=50, delay=1, weight=first_weight)

@@ -22,7 +22,7 @@ from verdict import promise
 
 pytestmark = pytest.mark.usefixtures("ordinary_user")
 
-# What a node sends in 4 s. A busy machine makes any pause longer, but sends no more during it.
+# What a node sends in 4 s. The links stay full while a stand-in waits for a core, so those tests run alone.
 MOST_BYTES_IN_A_PAUSE = 100e6
 BYTES_IN_A_TICK = MOST_BYTES_IN_A_PAUSE / 4000
 
@@ -179,6 +179,7 @@ def film_and_note_refusals(pixels, last_tick):
         return [(tick, receipt.result(PATIENCE_S) == "late") for tick, receipt in receipts.items()]
 
 
+@pytest.mark.alone
 def test_copying_old_ticks_does_not_freeze_a_camera_run(cli, wired):
     pixels = 320 * 240
     lab = wired(3).start()
@@ -200,6 +201,7 @@ def test_copying_old_ticks_does_not_freeze_a_camera_run(cli, wired):
         assert after <= before + 120
 
 
+@pytest.mark.alone
 def test_copying_old_ticks_does_not_stop_saving(cli, wired):
     lab = wired(3).start()
     start_run(cli, probed_modules(12, 250), "--copies", 1)

@@ -107,7 +107,7 @@ void Operator::end_founding() {
         plan.needed.empty() && plan.roster.generation > setup_->generation) {
       Setup setup = *setup_;
       plan.roster.put_into(setup);
-      for (NodeSpec& node : setup.nodes) node.retired = false;
+      for (NodeSpec& node : setup.nodes) node.retired = node.unlisted = false;
       setup_ = std::make_shared<const Setup>(std::move(setup));
     }
   } catch (const RunError& error) {

@@ -14,6 +14,14 @@ void RunLife::cluster_up() {
                        {.kill = 120 * kSecond}));
 }
 
+void RunLife::put_into_service(NodeId machine) {
+  const auto command = [&] { undo_drain(read_cluster_file(home_ / "cluster.toml"), Site::name_of(machine)); };
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    site_.start(machine);
+    if (report("drain --undo", {}, terminal_.run(command, {.kill = 120 * kSecond})).done()) return;
+  }
+}
+
 // A machine that has been drained goes with its disk, and that does not count as a loss.
 void RunLife::drain(NodeId machine) {
   const std::string name = Site::name_of(machine);
@@ -21,7 +29,7 @@ void RunLife::drain(NodeId machine) {
   const auto command = [&] { drain_node(read_cluster_file(home_ / "cluster.toml"), name); };
   if (!report("drain", {}, terminal_.run(command, any_interruption())).done() || site_.listed().size() == 3 ||
       machine == victim_ || random().chance(0.2))
-    return site_.start(machine);
+    return put_into_service(machine);
   note("a drained machine is removed", name);
   site_.remove_without_restarts(machine);
   cluster_up();

@@ -76,6 +76,7 @@ class RunLife {
   void replace_all_undisturbed();
   void cluster_up();
   void drain(NodeId machine);
+  void put_into_service(NodeId machine);
 
   // zone_mishaps.cpp
   void turn_zone_off();

@@ -4,10 +4,12 @@
 #include <chrono>
 #include <random>
 
+#include "base/background.h"
 #include "client/cluster/roll_call.h"
 #include "client/repair/record_check.h"
 #include "fork/node_disk.h"
 #include "launch/model_costs.h"
+#include "platform/posix/pulse.h"
 #include "sim/life_cycle/terminal.h"
 #include "unit/placement/assumed_costs.h"
 
@@ -26,9 +28,11 @@ WRAP(sleep, SLEEP, int(const timespec*, timespec*));
 WRAP(entropy, ENTROPY, unsigned(std::random_device*));
 WRAP(catch_interrupts, CATCH_INTERRUPTS, void());
 WRAP(interrupted, INTERRUPTED, bool());
+WRAP(start_pulse, START_PULSE, decltype(start_pulse));
 WRAP(call_roll, CALL_ROLL, decltype(call_roll));
 WRAP(model_costs, MODEL_COSTS, decltype(model_costs));
 WRAP(check_record, CHECK_RECORD, RecordCheck(const Setup&, Session&, Nanos, const WorkMeter&));
+WRAP(in_background, IN_BACKGROUND, decltype(in_background));
 WRAP(disks_of, DISKS_OF, decltype(disks_of));
 WRAP(remote_disks, REMOTE_DISKS, decltype(remote_disks));
 
@@ -92,6 +96,11 @@ void wrapped_catch_interrupts() {}
 
 bool wrapped_interrupted() { return Terminal::current() != nullptr && Terminal::current()->interrupted(); }
 
+// It would go by the real clock. A simulated command's hold on its nodes lapses, as a paused one's does.
+std::jthread wrapped_start_pulse(Nanos gap, std::function<void()> beat) {
+  return Terminal::current() == nullptr ? real_start_pulse(gap, std::move(beat)) : std::jthread();
+}
+
 // A survey and a trial would time this machine.
 std::vector<Presence> wrapped_call_roll(const ClusterFile& cluster, bool /*with_survey*/) {
   return real_call_roll(cluster, false);
@@ -108,6 +117,12 @@ RecordCheck wrapped_check_record(const Setup& setup, Session& session, Nanos rea
   RecordCheck check = real_check_record(setup, session, reading_time, meter);
   if (Terminal::current() != nullptr) Terminal::current()->checked_entries = check.progress.entries;
   return check;
+}
+
+std::future<void> wrapped_in_background(std::function<void()> work) {
+  std::future<void> done = real_in_background(std::move(work));
+  done.wait();
+  return done;
 }
 
 NodeDisks wrapped_disks_of(const RunFolder& run) { return on_this_thread(real_disks_of(run)); }

@@ -119,5 +119,16 @@ TEST_F(Steering, AStalledReaderCostsBoundedMemoryAndMissesNothing) {
   EXPECT_EQ(taken, kEnd);
 }
 
+TEST_F(Steering, AStreamForLaterKeepsThePlaceOfTheOthers) {
+  announce(0);
+  frame(0, 0, 10);
+  host.sent.clear();
+  const auto later = client.actuator(1, 60'000);
+  pass(100 * kMillisecond);
+  const auto sent = take_sent<msg::Subscribe>();
+  ASSERT_FALSE(sent.empty());
+  for (const auto& [node, subscribe] : sent) EXPECT_EQ(subscribe.wants.at(0).from, 10);
+}
+
 }  // namespace
 }  // namespace myelin::testing

@@ -34,6 +34,19 @@ TEST_F(AddedNodes, ACheckKeepsToItsOwn) {
   EXPECT_THAT(client.cluster().members(), ElementsAre(0, 1, 2));
 }
 
+TEST_F(AddedNodes, MessagesHaveTheRunsNumbers) {
+  hear_of_node_4();
+  msg::Status word = status(msg::Status::Role::kWorker);
+  word.roster = msg::Roster::of(*setup);
+  word.roster->nodes.push_back({.name = "earlier"});
+  word.roster->nodes.push_back({.name = "added"});
+  from(0, word);
+  EXPECT_THAT(host.added, ElementsAre("added", "earlier"));
+  EXPECT_EQ(client.cluster().in_run(4), 5);
+  EXPECT_EQ(client.cluster().in_run(5), 4);
+  EXPECT_EQ(client.cluster().in_run(1), 1);
+}
+
 TEST(RenumberedStatus, GoesByNames) {
   const std::vector<NodeSpec> in_run{{.name = "a"}, {.name = "b"}};
   const std::vector<NodeSpec> in_client{{.name = "a"}, {.name = "outsider"}, {.name = "b"}};

@@ -21,6 +21,20 @@ TEST_F(View, AStaleNodeCannotEndTheRunBeforeTheOthersAnswer) {
   EXPECT_FALSE(client.cluster().ended());
 }
 
+TEST_F(View, CutFromTheLeaderItGoesByAFollowersClockUnlessThatLags) {
+  announce(64);
+  pass(3 * kSecond);
+  const auto tick_after_a_reading = [&](Nanos ahead) {
+    msg::Status relayed = status(Role::kWorker);
+    relayed.leader = kLeader;
+    relayed.reading.time += ahead;
+    from(1, relayed);
+    return client.cluster().tick(host.time);
+  };
+  EXPECT_EQ(tick_after_a_reading(2 * kSecond), 5000);
+  EXPECT_EQ(tick_after_a_reading(kSecond), 5000);
+}
+
 TEST_F(View, ArchivesAreBelievedOnceEveryoneHasHadASay) {
   progress.phase = Phase::kFinished;
   for (const NodeId node : {0, 1, 2}) from(node, status(Role::kArchive));
@@ -43,6 +57,22 @@ TEST_F(View, AnEntryOnOneOfThreeDisksIsLeftToTheNextLeader) {
   EXPECT_FALSE(client.cluster().certain());
   announce(32);
   EXPECT_TRUE(client.cluster().certain());
+}
+
+TEST_F(View, LoneEntriesThatNobodyWillCopyPutOnlyWhatTheyHoldInDoubt) {
+  progress.entries = 5;
+  std::vector<ReplicaState> logs(4, status(Role::kArchive).replica);
+  for (ReplicaState& log : logs) log.readable = std::get<4>(log.position) = &log == logs.data() ? 6 : 5;
+  ClusterView& view = client.cluster();
+  const Placement placed = view.placement();
+  logs[0].sealed_at_end = 1000;
+  view.turn_to_disks(progress, placed, {0, 1, 2}, logs);
+  EXPECT_TRUE(view.certain());
+  EXPECT_EQ(view.doubt_of_inputs(progress.sealed[0]), "");
+  EXPECT_THAT(view.doubt_of_inputs(kMaxTick), ::testing::HasSubstr("cannot be copied"));
+  logs[0].saved_at_end = progress.saved + 10;
+  view.turn_to_disks(progress, placed, {0, 1, 2}, logs);
+  EXPECT_FALSE(view.certain());
 }
 
 TEST_F(View, ADeposedLeaderMovesNothingBack) {
@@ -83,6 +113,20 @@ TEST_F(View, TheTickFollowsTheRunsClockUpToTheEnd) {
   announce(0);
   EXPECT_EQ(client.cluster().tick(host.time + 41'500 * kMicrosecond), 41);
   EXPECT_EQ(client.cluster().tick(host.time + 1000 * kSecond), setup->options.end);
+}
+
+TEST_F(View, TheTickKeepsItsPlaceWhileNewMembersReadTheirLog) {
+  const Progress running = progress;
+  announce(640, Phase::kFinished);
+  pass(3 * kSecond);
+  progress = running;
+  msg::Status reading = status(Role::kWorker);
+  reading.reading = {};
+  reading.replica.generation = 1;
+  for (const NodeId node : {0, 1}) from(node, reading);
+  ASSERT_EQ(client.cluster().generation(), 1);
+  EXPECT_EQ(client.cluster().time(host.time), std::nullopt);
+  EXPECT_EQ(client.cluster().tick(host.time), 640);
 }
 
 TEST_F(View, RefusesAStatusThatNamesUnknownNodes) {

@@ -51,6 +51,13 @@ TEST_F(Offering, EachTicksNewestLeavesAsItEnds) {
   EXPECT_THAT(sent(), ElementsAre(Pair(1, 3)));
 }
 
+TEST_F(Offering, TheFirstTicksNewestLeavesThoughNoPollHasCome) {
+  newest.replace({1}, client, host.time);
+  host.time += kTickLength;
+  offer(2);
+  EXPECT_THAT(sent(), ElementsAre(Pair(0, 1)));
+}
+
 TEST_F(Offering, AStallOfTheClientMakesNoneLate) {
   offer(1);
   wait(20 * kTickLength);
@@ -98,6 +105,22 @@ TEST_F(Offering, ANewClockGetsOnlyTheNewest) {
   wait(0);
   wait(kTickLength);
   EXPECT_THAT(sent(), ElementsAre(Pair(0, 2)));
+}
+
+TEST_F(Offering, ACorrectionOfTheClockGivesNoTickASecondEnd) {
+  wait(10 * kTickLength);
+  offer(1);
+  wait(kTickLength);
+  offer(2);
+  msg::Status behind = status(msg::Status::Role::kLeader);
+  behind.reading.time -= 3 * kTickLength;
+  from(kLeader, behind);
+  wait(kTickLength);
+  EXPECT_EQ(client.cluster().tick(host.time), 11);
+  offer(3);
+  EXPECT_THAT(sent(), ElementsAre(Pair(10, 1)));
+  wait(kTickLength);
+  EXPECT_THAT(sent(), ElementsAre(Pair(11, 3)));
 }
 
 }  // namespace

@@ -80,6 +80,18 @@ TEST_F(Reading, WaitsForAHolderThatIsDownWhileTheRunGoesOn) {
   EXPECT_THAT(take_all(), ElementsAre(Taken{0, 64, 0}));
 }
 
+TEST_F(Reading, RoundsOfPromptAnswersDoNotStretchTheWaitForALostOne) {
+  announce(64);
+  for (int turn = 0; turn < 100; ++turn) {
+    for (const NodeId node : receivers<msg::Read>()) from(node, blocks(0, 0, 64));
+    pass(10 * kMillisecond);
+  }
+  pass(20 * kMillisecond);
+  host.sent.clear();
+  pass(110 * kMillisecond);
+  EXPECT_THAT(receivers<msg::Read>(), ::testing::Not(IsEmpty()));
+}
+
 TEST_F(Reading, StopsAskingWhileTheReaderIsBehind) {
   announce(100'000);
   Tick fetched = 0;
@@ -91,6 +103,43 @@ TEST_F(Reading, StopsAskingWhileTheReaderIsBehind) {
   EXPECT_THAT(take_sent<msg::Read>(), IsEmpty());
   take_all();
   EXPECT_EQ(take_sent<msg::Read>().at(0).second.from, fetched);
+}
+
+TEST_F(Reading, AFollowerOfTheLogThatHasAnEntryOfAResumeDoesNotEndWithTheStop) {
+  announce(64, Phase::kFinished);
+  const auto log = client.read({.stream = kLogStream, .from = progress.entries});
+  const std::int64_t entries = progress.entries + 1;
+  from(kLeader, msg::Items{.stream = kLogStream,
+                           .from = progress.entries,
+                           .items = {Bytes()},
+                           .limit = entries,
+                           .recorded = entries});
+  ASSERT_EQ(log->take().value().to, entries);
+  EXPECT_FALSE(log->finished());
+  announce(64, Phase::kFinished);
+  EXPECT_TRUE(log->finished());
+}
+
+TEST_F(Reading, GoesOnAfterAnError) {
+  announce(64, Phase::kFinished);
+  pass(60 * kSecond);
+  EXPECT_THROW(stream->take(), RunError);
+  EXPECT_FALSE(stream->ready());
+  host.sent.clear();
+  poll();
+  from(receivers<msg::Read>().at(0), blocks(0, 64, 64));
+  EXPECT_EQ(stream->take().value().to, 64);
+}
+
+TEST_F(Reading, ForgetsAnErrorThatHasPassedUnseen) {
+  announce(64, Phase::kFinished);
+  pass(60 * kSecond);
+  ASSERT_TRUE(stream->failed());
+  host.sent.clear();
+  pass(5 * kSecond);
+  from(receivers<msg::Read>().at(0), blocks(0, 64, 64));
+  EXPECT_EQ(stream->take().value().to, 64);
+  EXPECT_TRUE(stream->finished());
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "client/steps/steps.h"
 #include "harness.h"
+#include "protocol/start_notice.h"
 
 namespace myelin::testing {
 namespace {
@@ -75,6 +76,45 @@ TEST_F(Sending, SamplesShareAMessageToEachMemberAndAreResentUntilAnswered) {
   pass(kSecond);
   EXPECT_THAT(take_sent<msg::Offers>(), IsEmpty());
   EXPECT_THAT(told, ElementsAre(Told{1, Outcome::kAccepted}, Told{2, Outcome::kLate}));
+}
+
+TEST_F(Sending, ASampleThatLeftPastItsDeadlineIsLateUnderANewClockToo) {
+  host.time += 200 * kMillisecond;
+  for (const Tick tick : {100, 210}) offer(tick, 1);
+  poll();
+  host.sent.clear();
+  progress.clock = 2;
+  announce(0, Phase::kPreparing);
+  std::map<Tick, msg::Offer::Kind> kinds;
+  for (const auto& [node, offers] : take_sent<msg::Offers>()) {
+    for (const msg::Offer& offer : offers.offers) kinds[offer.sample.tick] = offer.kind;
+  }
+  EXPECT_THAT(kinds, ElementsAre(Pair(100, msg::Offer::Kind::kLate), Pair(210, msg::Offer::Kind::kSample)));
+}
+
+TEST_F(Sending, AClockThatWasAlreadyReplacedMakesNoSampleLate) {
+  host.time += 8 * kSecond;
+  offer(100, 1);
+  poll();
+  host.time += kSecond;
+  progress.clock = 2;
+  progress.origin = host.time + kRunClockAhead + time_before_hold(setup->options);
+  host.time += kMillisecond;
+  offer(3000, 1);
+  poll();
+  host.time += 500 * kMillisecond;
+  host.sent.clear();
+
+  ++progress.entries;
+  msg::Status without_time = status(msg::Status::Role::kWorker);
+  without_time.reading = {};
+  from(1, without_time);
+  announce(0);
+  std::set<std::pair<Tick, msg::Offer::Kind>> kinds;
+  for (const auto& [node, offers] : take_sent<msg::Offers>()) {
+    for (const msg::Offer& offer : offers.offers) kinds.emplace(offer.sample.tick, offer.kind);
+  }
+  EXPECT_THAT(kinds, ElementsAre(Pair(100, msg::Offer::Kind::kLate), Pair(3000, msg::Offer::Kind::kSample)));
 }
 
 TEST_F(Sending, NoCopyQueuesUpBehindOneThatItsMemberHasNotRead) {
@@ -429,6 +469,37 @@ TEST_F(Sending, TheNextStepOfAStoppedRunBeginsAfterItsSealedTicks) {
   announce(40, Phase::kFinished);
   ASSERT_TRUE(client.cluster().ended());
   EXPECT_EQ(Steps(*setup, client).next(), 60);
+}
+
+TEST_F(Sending, ManySmallSamplesGoInMessagesThatANodeTakes) {
+  constexpr Tick kTicks = 30'000;
+  progress.sealed[0] = kTicks;
+  announce(0);
+  for (Tick tick = 0; tick < kTicks; ++tick) client.sensor(0).offer({{tick, {}}}, [](const auto&) {});
+  poll();
+  std::size_t sent = 0;
+  for (const auto& [node, offers] : take_sent<msg::Offers>()) {
+    EXPECT_NO_THROW(decode_envelope(encode_envelope({setup->id, offers}), kMaxClientValues));
+    sent += offers.offers.size();
+  }
+  EXPECT_EQ(sent, 3 * kTicks);
+}
+
+TEST_F(Sending, OffersNameALeaderThatHasFallenSilent) {
+  announce(0);
+  const auto named_with_next = [&] {
+    host.sent.clear();
+    client.sensor(0).offer({{client.cluster().tick(host.time), {1}}}, [](const auto&) {});
+    poll();
+    return take_sent<msg::Offers>().back().second.unreached;
+  };
+  EXPECT_EQ(named_with_next(), kNoNode);
+  pass(150 * kMillisecond);
+  EXPECT_EQ(named_with_next(), kNoNode);
+  from(0, status(msg::Status::Role::kWorker));
+  EXPECT_EQ(named_with_next(), kLeader);
+  announce(0);
+  EXPECT_EQ(named_with_next(), kNoNode);
 }
 
 }  // namespace

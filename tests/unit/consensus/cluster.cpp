@@ -102,8 +102,9 @@ Cluster::Cluster(std::uint64_t seed, std::uint32_t nodes) : World(seed, nodes) {
   };
 }
 
-void Cluster::start(NodeId node, bool founding) {
+void Cluster::start(NodeId node, bool founding, std::shared_ptr<const consensus::Marks> synced_as_voter) {
   LogOptions options{node, {0, 1, 2}, kFolder, kSalt, founding};
+  options.synced_as_voter = std::move(synced_as_voter);
   for (NodeId named = 0; named < size(); ++named) options.names.push_back(fmt::format("n{}", named));
   (*this)[node].start(
       [&](Host& host) { return std::make_unique<Application>(host, options, workload, history); });

@@ -82,7 +82,8 @@ class Cluster : public sim::World {
   Workload workload;
   History history;
 
-  void start(NodeId node, bool founding = false);
+  void start(NodeId node, bool founding = false,
+             std::shared_ptr<const consensus::Marks> synced_as_voter = nullptr);
   // Starts every node, and runs until three vote.
   void found();
   void wipe(NodeId node) { (*this)[node].files() = sim::Disk(*this); }

@@ -60,6 +60,24 @@ TEST_F(Recovery, ARestartedMemberDoesNotVoteWhileAnotherIsAway) {
   EXPECT_TRUE(becomes_healthy() && commits(10));
 }
 
+TEST_F(Recovery, AMemberThatKnowsWhatItHadSyncedVotesOnUnlessItsDiskIsOlder) {
+  machine(2).lose_power();
+  ASSERT_TRUE(commits(10));
+  const auto reopen = [&](const std::optional<Bytes>& file) {
+    const auto synced = log(1).synced_as_voter();
+    machine(1).kill();
+    if (file) machine(1).files().replace(kFile, *file);
+    start(1, false, synced);
+  };
+  reopen(std::nullopt);
+  EXPECT_TRUE(commits(10));
+  const Bytes older = machine(1).files().read(kFile);
+  ASSERT_TRUE(commits(10));
+  reopen(older);
+  EXPECT_FALSE(commits(5));
+  EXPECT_FALSE(voting(1));
+}
+
 TEST_F(Recovery, AllThreeRecoverFromAPowerLossWithOneDiskLost) {
   lose_all_power();
   wipe(0);
@@ -110,6 +128,18 @@ TEST_F(Recovery, AColdStartWithoutOneMachineNeedsTheOperatorsWord) {
   ASSERT_TRUE(commits(10, kSecond));
   replace_dead(0, 3);
   EXPECT_TRUE(becomes_healthy() && commits(10));
+}
+
+TEST_F(Recovery, ARetiredMemberIsAwaitedAgainIfEitherOtherKnowsThatItWasAdded) {
+  for (const NodeId knowing : {1, 2}) {
+    lose_all_power();
+    for (const NodeId node : {1, 2}) start(node);
+    log(knowing).heed_additions([](const std::string& name) { return name == "n0"; });
+    retire(0, {1, 2});
+    EXPECT_FALSE(commits(1));
+    log(knowing).heed_additions({});
+    EXPECT_TRUE(commits(10, 10 * kSecond));
+  }
 }
 
 TEST_F(Recovery, RetiringAMemberLetsNoDamagedOrEmptyDiskVote) {

@@ -221,5 +221,51 @@ TEST(Messages, AnEntryCostsOneEachWayForEachFollower) {
   EXPECT_LE(cluster.network().messages() - before, 4 * 2000 + 10);
 }
 
+TEST(Hold, NobodyAppliesWhatTheAwaitedMemberLacksThoughItLedAndIsReplaced) {
+  Cluster cluster(1, 4);
+  warm_up(cluster);
+  const NodeId lone = cluster.leader();
+  const std::array others{NodeId((lone + 1) % 3), NodeId((lone + 2) % 3)};
+  for (const NodeId node : {0, 1, 2}) cluster.log(node).await(lone);
+  ASSERT_TRUE(cluster.commits(100));
+  cluster[lone].lose_power();
+  cluster.run_for(kSecond);
+  const LogIndex applied = cluster.history.size();
+  EXPECT_LE(applied, cluster.stored({lone}).logs[0]->end());
+
+  const NodeId leader = cluster.log(others[0]).leader();
+  ASSERT_GT(cluster.log(leader).held_back(), 0);
+  cluster.isolate(3);
+  for (const NodeId node : others) cluster.log(node).await(3);
+  ASSERT_TRUE(cluster.log(leader).replace_member(lone, 3));
+  cluster.run_for(kSecond);
+  EXPECT_EQ(cluster.history.size(), applied);
+  cluster.rejoin(3);
+  EXPECT_TRUE(cluster.commits(2000));
+}
+
+TEST(Hold, ItOutlastsARestartOfTheLeaderOrAFollower) {
+  for (const int offset : {0, 1}) {
+    Cluster cluster(1, 3);
+    warm_up(cluster);
+    const auto restarted = static_cast<NodeId>((cluster.leader() + offset) % 3);
+    const auto lone = static_cast<NodeId>((cluster.leader() + 2) % 3);
+    for (const NodeId node : {0, 1, 2}) cluster.log(node).await(lone);
+    ASSERT_TRUE(cluster.commits(100));
+    cluster[lone].speed.sync = 2 * kSecond;
+    cluster.run_for(200 * kMillisecond);
+    const LogIndex applied = cluster.history.size();
+    ASSERT_GT(cluster.log(cluster.leader()).held_back(), 0);
+
+    cluster[restarted].lose_power();
+    cluster.start(restarted);
+    cluster.log(restarted).await(lone);
+    cluster.run_for(kSecond);
+    EXPECT_EQ(cluster.history.size(), applied);
+    cluster[lone].speed = cluster[restarted].speed;
+    EXPECT_TRUE(cluster.commits(2000));
+  }
+}
+
 }  // namespace
 }  // namespace myelin::consensus_test

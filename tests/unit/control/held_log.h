@@ -18,9 +18,12 @@ struct HeldLog final : ReplicatedLog {
   void hand_over(NodeId /*to*/) override {}
   bool outruns_a_member() const override { return false; }
   LogIndex synced_by(NodeId /*member*/) const override { return synced; }
+  void await(NodeId /*member*/) override {}
+  LogIndex held_back() const override { return held; }
   Nanos heard_at() const override { return deaf_since; }
   const std::vector<NodeId>& members() const override { return nodes; }
   bool voting() const override { return true; }
+  std::shared_ptr<const consensus::Marks> synced_as_voter() const override { return nullptr; }
   const consensus::LogState* state() const override { return nullptr; }
   std::string disk_error() const override { return {}; }
   void store_commit_mark() override {}
@@ -35,6 +38,7 @@ struct HeldLog final : ReplicatedLog {
 
   std::uint64_t reign = 1;
   LogIndex synced = 0;
+  LogIndex held = 0;
   Nanos deaf_since = kNever;
   std::vector<Entry> proposals;
   std::vector<NodeId> nodes{0, 1, 2};

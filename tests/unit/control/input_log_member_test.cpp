@@ -5,7 +5,7 @@
 #include "sim/world/world.h"
 #include "store/chunks.h"
 #include "store/layout.h"
-#include "unit/protocol/example.h"
+#include "unit/protocol/lone_node.h"
 
 namespace myelin {
 namespace {
@@ -105,6 +105,35 @@ TEST(InputLogMember, IsSettledOnlyOnceItsDiskAloneShowsAllThatItApplied) {
     return member.entries() >= 100 || HasFailure();
   };
   EXPECT_TRUE(world.run_until(shown_if_settled, 60 * kSecond));
+}
+
+TEST(InputLogMember, ThatFollowsForgetsTheClockInASuspend) {
+  testing::LoneNode node;
+  InputLogMember member(node.context, true);
+  const auto run = [&] { node.run_for(10 * kMillisecond, [&] { member.poll(); }); };
+  run();
+  node.context.start_clock({1, 0}, node.context.now);
+  run();
+  ASSERT_TRUE(node.context.clock.knows(1));
+  node.suspended = 2 * kSecond;
+  run();
+  EXPECT_FALSE(node.context.clock.knows(1));
+  node.context.trust_clock();
+  run();
+  EXPECT_TRUE(node.context.clock.knows(1));
+}
+
+TEST(InputLogMember, ThatSleptAsLeaderDoubtsTheClockOnlyIfItIsSoonDeposed) {
+  const auto knows_it_once_deposed = [](Nanos after) {
+    RunClock clock;
+    clock.start({1, 0}, 0);
+    clock.wake(kSecond);
+    clock.keep(kSecond);
+    clock.doubt(kSecond + after);
+    return clock.knows(1);
+  };
+  EXPECT_FALSE(knows_it_once_deposed(100 * kMillisecond));
+  EXPECT_TRUE(knows_it_once_deposed(5 * kSecond));
 }
 
 }  // namespace

@@ -140,6 +140,15 @@ TEST_F(LedgerTest, TotalsCountEachProcessOnceAndLeaveOutThePauseBeforeAResume) {
   EXPECT_EQ(progress.totals.overrun_ticks, 1);
 }
 
+TEST_F(LedgerTest, TheWallTimeHasTheSealedTicksThatAResumePlays) {
+  const auto finished = [](Tick from, Nanos time) {
+    return Save{.from = from, .to = from + 32, .finished = time, .digests = {1, 2}};
+  };
+  apply({Seal{0, 0, 400}, finished(0, 3000), entry::Stop{}, entry::Prepare{2, 500}, finished(32, 0),
+         finished(64, 70'000), finished(96, 70'400)});
+  EXPECT_EQ(progress.totals.wall, 2400);
+}
+
 TEST_F(LedgerTest, GoesOnFromASnapshotAsIfItHadNeverStoppedAndDoesNotGrow) {
   Ledger restored(setup);
   apply({entry::Prepare{2, kMaxTick}, entry::Place{{{1, {{3, true}, {2, true}, {1}}}}}});

@@ -70,5 +70,14 @@ TEST_F(OverloadedRunTest, AfterATimeWithoutALeaderNodesHaveAWhileToHearOfTheNewO
   EXPECT_FALSE(awaits_after(3 * kSecond, msg::kHearsNoLeader));
 }
 
+TEST_F(OverloadedRunTest, AMemberWhoseConnectionHasFailedLosesItsSeatAsUsual) {
+  machines[2].memory = -1;
+  play(kSecond);
+  msg::Report own = *detector.report(0);
+  own.unreached = {2};
+  detector.receive(0, own);
+  EXPECT_TRUE(repair_members(context, detector));
+}
+
 }  // namespace
 }  // namespace myelin

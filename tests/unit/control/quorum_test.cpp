@@ -248,5 +248,70 @@ TEST_F(QuorumTest, AGenerationOfWhichOnlyTheNumberIsShownMayBeOnASilentNode) {
   EXPECT_TRUE(holds({{"a", marked}, {"b", log_of(50)}, {"c", log_of(50)}}));
 }
 
+TEST_F(QuorumTest, AFirstSeedDoesNotMakeALoneEntryReadable) {
+  ReplicaState first = seeded(54, {"a", "b", "c"});
+  first.commit = first.entries = 50;
+  first.readable = 53;
+  first.epoch_start = log_of(54).position;
+  const Quorum lone = weighed({{"a", first}, {"b", log_of(51)}, {"c", log_of(50)}});
+  EXPECT_EQ(lone.readable, 51);
+  EXPECT_TRUE(lone.withheld());
+  EXPECT_EQ(weighed({{"a", first}, {"b", log_of(53)}, {"c", log_of(50)}}).readable, 53);
+  EXPECT_EQ(weighed({{"a", first}, {"b", kEmpty}, {"c", log_of(50)}}).readable, 53);
+}
+
+// Complete, and founded at entry 50.
+ReplicaState founded_as(std::uint32_t generation, std::int64_t entries, std::vector<std::string> members) {
+  ReplicaState log = ended(entries);
+  log.generation = log.founded = generation;
+  log.members = std::move(members);
+  log.foundings = {{generation, 50, 510}};
+  return log;
+}
+
+TEST_F(QuorumTest, NoDrawnNumberChoosesBetweenTwoHistories) {
+  for (const std::uint32_t drawn : {1U, 3U}) {
+    const ReplicaState longer = founded_as(2, 500, {"d", "e", "f"});
+    for (const std::int64_t entries : {51, 60}) {
+      const ReplicaState other = founded_as(drawn, entries, {"a", "b", "c"});
+      const Quorum found = weighed({{"a", other}, {"b", other}, {"d", longer}, {"e", longer}});
+      EXPECT_EQ(found.rivals, entries == 60);
+      EXPECT_TRUE(found.rivals ? !found.doubt.empty() : found.saved == longer.saved);
+    }
+  }
+}
+
+TEST_F(QuorumTest, ALongerLogIsNoContinuationIfItsClockBeganBeforeTheOthersEnd) {
+  ReplicaState shorter = ended(50);
+  ReplicaState longer = ended(90);
+  shorter.clock = 1;
+  longer.clock = 2;
+  for (const Tick hold : {shorter.saved - 1, shorter.saved}) {
+    longer.hold = hold;
+    EXPECT_EQ(weighed({{"a", longer}, {"b", shorter}, {"c", shorter}}).rivals, hold < shorter.saved);
+  }
+}
+
+TEST_F(QuorumTest, OneLogWhoseClockBeganPastTheEndOfBothOthersOverrulesNeither) {
+  ReplicaState shorter = ended(50);
+  ReplicaState longer = ended(90);
+  shorter.clock = 1;
+  longer.clock = 2;
+  longer.hold = shorter.saved + 1;
+  EXPECT_TRUE(weighed({{"a", longer}, {"b", shorter}, {"c", shorter}}).rivals);
+  EXPECT_FALSE(weighed({{"a", longer}, {"b", longer}, {"c", shorter}}).rivals);
+}
+
+TEST_F(QuorumTest, AHistoryThatTheOperatorHasOverruledIsNoRival) {
+  const ReplicaState given_up = founded_as(2, 500, {"d", "e", "f"});
+  for (const std::int64_t entries : {51, 60}) {
+    ReplicaState chosen = founded_as(3, entries, {"a", "b", "c"});
+    chosen.foundings.back().overruled = {2};
+    const Quorum found = weighed({{"a", chosen}, {"b", chosen}, {"d", given_up}, {"e", given_up}});
+    EXPECT_FALSE(found.rivals);
+    EXPECT_EQ(found.generation, 3U);
+  }
+}
+
 }  // namespace
 }  // namespace myelin

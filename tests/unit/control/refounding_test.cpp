@@ -6,6 +6,7 @@
 #include "consensus/log_copy.h"
 #include "consensus/log_file.h"
 #include "control/founding/generation_files.h"
+#include "control/founding/giving_up.h"
 #include "control/founding/lineage.h"
 #include "protocol/entries.h"
 #include "sim/world/world.h"
@@ -128,7 +129,7 @@ TEST_F(FoundingAnew, ANodeThatLosesItsSetupKeepsWhatItComputedAfterTheFounding) 
   files.replace(chunk, Bytes(1));
   files.remove_folder(layout::input_log(setup.id));
   files.remove(layout::setup(setup.id));
-  presume_foundings_missed(files, setup);
+  replace_lost_setup(files, setup, setup_file(setup));
   EXPECT_TRUE(files.exists(chunk));
 }
 
@@ -148,7 +149,7 @@ TEST_F(FoundingAnew, ANodeThatIsOpenedGetsBackItsLineage) {
   Files& files = world[0].files();
   files.remove(layout::run_folder(setup.id) + "/lineage");
   enter_generation(files, setup.id, msg::Roster::of(setup));
-  EXPECT_EQ(read_lineage(files, setup.id).size(), 1);
+  EXPECT_THAT(read_lineage(files, setup.id).present(), ::testing::Pointee(::testing::SizeIs(1)));
 }
 
 TEST_F(FoundingAnew, AForkDoesNotTakeItsParentsFoundingsForItsOwn) {
@@ -157,7 +158,7 @@ TEST_F(FoundingAnew, AForkDoesNotTakeItsParentsFoundingsForItsOwn) {
   const std::string chunk = layout::chunk(setup.id, 0, setup.options.first_tick);
   files.replace(chunk, Bytes(1));
   mend_lineage(files, setup);
-  write_lineage(files, setup);
+  replace_setup(files, setup, setup_file(setup));
   set_aside_what_was_given_up(files, setup, {2, setup.nodes, {{.generation = 2}}});
   EXPECT_TRUE(files.exists(chunk));
 }
@@ -194,9 +195,99 @@ TEST_F(FoundingAnew, ANodeWithoutSetupAndLineageCountsAsEmpty) {
   Files& files = world[3].files();
   const std::string chunk = layout::chunk(setup.id, 0, setup.options.first_tick);
   files.replace(chunk, Bytes(1));
-  presume_foundings_missed(files, setup);
+  replace_lost_setup(files, setup, setup_file(setup));
   EXPECT_FALSE(files.exists(chunk));
-  EXPECT_TRUE(files.exists(fmt::format("{}.given-up-{}", chunk, setup.generation)));
+  EXPECT_TRUE(files.exists(chunk + ".given-up-unknown"));
+}
+
+TEST_F(FoundingAnew, NoFileThatCannotBeReadMakesANodeSetTicksAside) {
+  stop({0, 1, 2});
+  sim::Disk& files = world[0].files();
+  const std::string chunk = layout::chunk(setup.id, 0, setup.options.first_tick);
+  files.replace(chunk, Bytes(1));
+  const std::array paths{layout::setup(setup.id), layout::run_folder(setup.id) + "/lineage",
+                         layout::input_log(setup.id) + "/input.log"};
+  // Those that are not unreadable are lost.
+  for (unsigned unreadable = 1; unreadable < 1U << paths.size(); ++unreadable) {
+    sim::Disk disk = files;
+    for (unsigned index = 0; index < paths.size(); ++index)
+      (unreadable >> index & 1U) != 0 ? void(disk.unreadable.insert(paths[index]))
+                                      : disk.remove(paths[index]);
+    EXPECT_THROW(replace_lost_setup(disk, setup, setup_file(setup)), DiskError) << unreadable;
+    EXPECT_TRUE(disk.exists(chunk)) << unreadable;
+  }
+}
+
+TEST_F(FoundingAnew, NoCrashLeavesTheLineageAheadOfTheSetup) {
+  const msg::Roster roster = plan(Intent::kStop, {0, 1, 2}).order.value().roster;
+  bool done = false;
+  for (int writes = 0; !done; ++writes) {
+    sim::Disk disk = world[0].files();
+    disk.interrupt_after(writes);
+    try {
+      obey_founding(disk, setup.id, {roster});
+      done = true;
+    } catch (const sim::Disk::Interrupted&) {
+      disk.interrupt_after(-1);
+      disk.lose_power();
+    }
+    disk.interrupt_after(-1);
+    const myelin::Setup own = read_setup(disk, setup.id).value();
+    mend_lineage(disk, own);
+    EXPECT_EQ(read_lineage(disk, setup.id).absent(), own.generation == 0) << writes;
+  }
+}
+
+TEST_F(FoundingAnew, TheLineageOfAFoundingThatDiedUnderAnEarlierReleaseCostsNoTick) {
+  Files& files = world[0].files();
+  myelin::Setup dead = setup;
+  msg::Roster{1, setup.nodes, {{1, 1, setup.options.first_tick}}}.put_into(dead);
+  replace_setup(files, dead, setup_file(setup));
+  const std::string chunk = layout::chunk(setup.id, 0, setup.options.first_tick);
+  files.replace(chunk, Bytes(1));
+  enter_generation(files, setup.id, {2, setup.nodes, {{.generation = 2}}});
+  EXPECT_TRUE(files.exists(chunk));
+}
+
+TEST_F(FoundingAnew, AnOldLeaderDoesNotUndoAFoundingUnderWhichTicksWereSaved) {
+  Files& files = world[0].files();
+  give({plan(Intent::kStop, {0, 1, 2}).order.value().roster}, {0});
+  ASSERT_TRUE(is_half_founded(files, setup.id, 0));
+  const std::string chunk = layout::chunk(setup.id, 0, setup.options.first_tick);
+  files.replace(chunk, Bytes(1));
+  Outcome outcome{initial_progress(setup), initial_placement(setup), setup.plan.members};
+  outcome.progress.entries = 100;
+  write_outcome(files, setup.id, outcome);
+  undo_half_founding(files, setup);
+  EXPECT_TRUE(files.exists(chunk));
+}
+
+TEST_F(FoundingAnew, AStopThatMayLoseTicksNeedsEveryRetiredNodeNamed) {
+  for (const NodeId node : {1, 2, 3}) setup.nodes[node].retired = true;
+  setup.nodes[2].unlisted = setup.nodes[3].unlisted = true;
+  const Refounding refused = plan(Intent::kStop, {0});
+  EXPECT_THAT(refused.needed, UnorderedElementsAre("n2", "n3"));
+  EXPECT_FALSE(refused.order);
+}
+
+TEST_F(FoundingAnew, AFoundingOverrulesAGenerationOnlyIfItsAbsentNodesAreNamed) {
+  setup.foundings = {{setup.generation = 7, 1, 0}};
+  setup.nodes[3].retired = true;
+  EXPECT_EQ(plan(Intent::kStop, {0, 1, 2}).order.value().roster.foundings.back().overruled, std::vector{7U});
+  setup.nodes[3].unlisted = true;
+  EXPECT_TRUE(plan(Intent::kStop, {0, 1, 2}).order.value().roster.foundings.back().overruled.empty());
+}
+
+TEST_F(FoundingAnew, AHaltedRunsMemberThatTheCommandHasNotHeardOfMustBeNamed) {
+  setup.nodes.resize(2);
+  for (const Intent intent : {Intent::kStop, Intent::kResume})
+    EXPECT_THAT(plan(intent, {0, 1}).needed, UnorderedElementsAre("n2"));
+}
+
+TEST_F(FoundingAnew, AMemberRefusesAFoundingThatDropsItsCommitsUnawares) {
+  msg::Refound order = plan(Intent::kStop, {0, 1, 2}).order.value();
+  order.roster.foundings.back().entries = 0;
+  EXPECT_THROW(give(order, {0}), RunError);
 }
 
 }  // namespace

@@ -37,7 +37,7 @@ class RepairTest : public ::testing::Test, protected testing::LoneNode {
   void wait(Nanos time) {
     run_for(time, [&] {
       for (const NodeId node : up) {
-        msg::Report report{.memory = memory[node]};
+        msg::Report report{.memory = memory[node], .claimed_memory = claims[node]};
         for (const auto& [module, status] : copies[node]) report.copies.push_back({status});
         detector.receive(node, report);
       }
@@ -55,6 +55,7 @@ class RepairTest : public ::testing::Test, protected testing::LoneNode {
   FailureDetector detector{context};
   std::set<NodeId> up{0, 1, 2, 3};
   std::map<NodeId, std::int64_t> memory;
+  std::map<NodeId, ClaimedMemory::ByModule> claims;
   std::map<NodeId, std::map<ModuleId, CopyStatus>> copies;
 };
 
@@ -252,6 +253,13 @@ TEST_F(RepairWithOneCopyTest, AHomeThatHasBecomeTheStandbyComputesAgainOnceItHas
 
 TEST_F(RepairTest, ASubstituteIsOneWithTheMemoryToCompute) {
   memory[3] = 1;
+  up.erase(0);
+  EXPECT_EQ(repaired(kSecond).front(), (Holder{2, true}));
+}
+
+TEST_F(RepairTest, ASubstituteHasRoomForTheWeightsThatWereSet) {
+  memory[3] = 1 << 30;
+  claims[1][0] = 1 << 30;
   up.erase(0);
   EXPECT_EQ(repaired(kSecond).front(), (Holder{2, true}));
 }

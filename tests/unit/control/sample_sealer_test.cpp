@@ -388,6 +388,36 @@ TEST_F(SampleSealerTest, ASilentMemberIsNotWaitedForLong) {
   EXPECT_GT(sealed(), 1200);
 }
 
+TEST_F(SampleSealerTest, ASilentMemberIsAwaitedLongerForASampleThatItMayHaveHadInTime) {
+  log.reign = 0;
+  wait(1000);
+  offer(100);
+  const Nanos hearing = lead_after_outage();
+  testify(1, hearing, {});
+  wait(600);
+  testify(2, hearing, {{{100, {1, 2}}}});
+  testify(2, hearing, {});
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("100 accepted"));
+}
+
+TEST_F(SampleSealerTest, ASampleInDoubtHoldsTheSealUpForTwoSecondsAtMost) {
+  log.reign = 0;
+  wait(9000);
+  offer(100);
+  testify(1, lead_after_outage(), {});
+  wait(2001);
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("100 late"));
+}
+
+TEST_F(SampleSealerTest, ASampleThatWasLateByAnEarlierClockGetsItsMarker) {
+  offer(10, {1, 2}, Kind::kLate);
+  wait(30);
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("10 late"));
+}
+
 TEST_F(SampleSealerTest, ASummonedMemberTellsOnceOfAllThatItHadInTime) {
   log.reign = 0;
   offer(10);

@@ -96,6 +96,22 @@ TEST_F(SavingTest, ABacklogOfLateTicksIsSavedInSeveralEntries) {
   EXPECT_EQ(mark(), kBacklog);
 }
 
+TEST_F(SavingTest, ALongSaveHasTheSpikesOfEachBlock) {
+  EXPECT_THAT(std::get<entry::Save>(next()).spikes_by_block, ::testing::IsEmpty());
+  for (const auto& [module, node] : {std::pair{0, 0}, {0, 1}, {1, 1}, {1, 2}})
+    synced(module, node, 96).blocks[1].activity.spikes = 500;
+  EXPECT_THAT(std::get<entry::Save>(decode_entry(encode_entry(next()))).spikes_by_block,
+              ::testing::ElementsAre(20, 1000, 20));
+}
+
+TEST_F(SavingTest, ACopyThatHasNotTimedATickDoesNotHideItsLateness) {
+  copies[0][0].blocks[0].lateness_us[3] = 9000;
+  copies[1][0].blocks[0].lateness_us[3] = kUntimed;
+  const auto save = std::get<entry::Save>(next());
+  EXPECT_EQ(save.lateness_us.at(3), 9000);
+  EXPECT_EQ(unpack_timings(save.packed_overruns).at(0).ticks[3].lateness_us, 9000);
+}
+
 TEST_F(SavingTest, ATickIsAsLateAsTheFirstCopyOfItsLastModule) {
   copies[0][0].blocks[0].lateness_us[3] = 9000;
   copies[0][0].blocks[1].lateness_us[4] = 700;

@@ -53,5 +53,14 @@ TEST_F(SeatWatchTest, AddsUpWhatItSawInShortSpellsOfLeading) {
   EXPECT_EQ(watch_for(2 * kSecond, {2}), 2);
 }
 
+TEST(SeatWatch, FindsAMemberThatAnswersAndNeverVotes) {
+  SeatWatch watch;
+  watch.see_members({0, 1, 2}, 0);
+  for (const NodeId member : {1, 2}) watch.see_standing(member, true, 0);
+  watch.see_standing(1, false, 20 * kSecond);
+  EXPECT_EQ(watch.left_behind(29 * kSecond), kNoNode);
+  EXPECT_EQ(watch.left_behind(31 * kSecond), 2);
+}
+
 }  // namespace
 }  // namespace myelin

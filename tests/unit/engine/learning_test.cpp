@@ -262,7 +262,7 @@ Digest digest_of(const Model& model, Tick ticks, std::uint32_t numerics, Digest 
 
 TEST(Numerics, OfLearningChangeOnlyWithTheirVersion) {
   const std::array<Digest, kNumericsVersion> pinned = {0x34c07720e514ef23, 0xecc30e773f590601,
-                                                       0x78367bdea2cea991};
+                                                       0x78367bdea2cea991, 0x78367bdea2cea991};
   for (std::uint32_t numerics = 1; numerics <= kNumericsVersion; ++numerics) {
     Digest digest = 0;
     for (const auto& [name, rule] : kRules) {

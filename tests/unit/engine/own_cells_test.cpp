@@ -12,17 +12,6 @@
 namespace myelin::engine {
 namespace {
 
-std::string own_cell(std::string_view name, std::string_view equations, std::string_view more = "") {
-  return fmt::format("[[cell]]\nname = '{}'\nequations = '''{}'''\n{}\n", name, equations, more);
-}
-
-// The population m.p.
-std::string own_population(std::size_t size, std::string_view equations, std::string_view more = "",
-                           std::string_view params = "") {
-  return own_cell("c", equations, more) + module("m") + "interventions = {deadline = 0, delay = 0}\n" +
-         population("p", size, "c", params);
-}
-
 TEST(OwnCells, FunctionsAgreeWithTheCLibraryForVariablesAndParameters) {
   struct Function {
     std::string_view text;
@@ -59,7 +48,7 @@ TEST(OwnCells, FunctionsAgreeWithTheCLibraryForVariablesAndParameters) {
     std::vector<double> points(kPoints);
     for (std::size_t index = 0; index < kPoints; ++index)
       points[index] = static_cast<float>(std::lerp(least, most, (index + 0.5) / kPoints));
-    for (const char* x : {"x = p\n", "x : 1\n"}) {
+    for (const char* x : {"x = p\n", "x : 1\n", "x : 1; da/dt = b; db/dt = a\n"}) {
       const Trace trace =
           simulate(own_population(kPoints, fmt::format("{}y = {}", x, text),
                                   x[2] == ':' ? "params = {p = 0}\ninitial = {x = 'p'}" : "params = {p = 0}",
@@ -71,6 +60,43 @@ TEST(OwnCells, FunctionsAgreeWithTheCLibraryForVariablesAndParameters) {
         ASSERT_NEAR(trace.probed(0, index), wanted, 5e-7 * std::max(std::abs(wanted), floor))
             << x << text << " at " << points[index];
       }
+    }
+  }
+}
+
+TEST(OwnCells, PowersAndLogarithmsAreExactWhereTheyCanBe) {
+  for (const auto& [text, x, exact] : {std::tuple{"2**x", 3.0, 8.0},
+                                       {"10**x", 7, 1e7},
+                                       {"(-3)**x", 5, -243},
+                                       {"10**x", -2, 0.01},
+                                       {"x**1.5", 9, 27},
+                                       {"16**x", 0.25, 2},
+                                       {"2**x", 70, 0x1p70},
+                                       {"log10(x)", 1000, 3}}) {
+    for (const char* kind : {"x = {}", "x = held; held : 1", "x = held; held : 1; da/dt = b; db/dt = a"}) {
+      const std::string equations =
+          fmt::format(fmt::runtime(kind), x) + fmt::format("; y = {} == {}", text, exact);
+      const std::string initial = kind[4] == '{' ? "" : fmt::format("initial.held = {}", x);
+      EXPECT_EQ(simulate(own_population(1, equations, initial) + probe("m.p", "y"), 1).probed(0), 1)
+          << equations;
+    }
+  }
+}
+
+TEST(OwnCells, ClocksAndCurrentsTieInEitherPrecision) {
+  for (const char* due : {"t - last >= 0.3", "t >= last + 0.3", "age > 0.2", "age >= 0.3 and I >= 0.7"}) {
+    for (const char* count : {"n = 1", "n += 1"}) {
+      const Trace trace = simulate(
+          "step = 0.1\n" +
+              own_population(
+                  1, "last : 1; n : 1; dage/dt = 1",
+                  fmt::format("threshold = '{}'\nreset = 'last = t; age = 0; {}'\ninitial.last = -0.1", due,
+                              count)) +
+              stimulus("m.p", "current = 0.7"),
+          300);
+      std::size_t spikes = 0;
+      for (const TickOutput& tick : trace.ticks) spikes += tick.fired.size();
+      EXPECT_EQ(spikes, 1000U) << due << " with " << count;
     }
   }
 }
@@ -327,18 +353,22 @@ TEST(OwnCells, ASetOfSomeCellsGivesTheConstantsOfANewEngine) {
   }
 }
 
-// Every operation, on populations that begin within vectors and lie across bands.
-Model busy_own_cells() {
+// Every operation, on populations that begin within vectors and lie across bands. With `w +=` in the reset,
+// one has double precision.
+Model busy_own_cells(const std::string& sign) {
   return seeded(
       "step = 0.5\n" +
       own_cell(
           "wild",
           "dv/dt = 0.2*(tanh(g) + sin(9*v)*cos(t*p)*cos(w) + exprel(-v*v) + xi) + I : unless refractory\n"
           "dw/dt = log(1 + abs(v))/(1 + exp(40*v)) - sqrt(abs(w))*w + odd; dg/dt = -g/p\n"
-          "odd = 0.1*floor(3*v)*(v <= 0 or not floor(w) == 0 and w < 1)",
-          "threshold = 'v > 1 + rand()'\nreset = 'v = -rand(); w += 0.1*randn()'\nrefractory = 'p'\n"
-          "receptors = {fast = 'v', slow = 'g'}\nparams = {p = {uniform = [1, 3]}}\ninitial = {v = {uniform "
-          "= [-3, 3]}}") +
+          "odd = 0.1*floor(3*v)*(v <= 0 or not floor(w) == 0 and w < 1) + 0.01*(p**floor(v) + log10(1 + "
+          "abs(v)**p))",
+          "threshold = 'v > 1 + rand()'\nreset = 'v = -rand(); w " + sign +
+              " 0.1*randn()'\nrefractory = 'p'\n"
+              "receptors = {fast = 'v', slow = 'g'}\nparams = {p = {uniform = [1, 3]}}\ninitial = {v = "
+              "{uniform "
+              "= [-3, 3]}}") +
       own_cell("linear", "dv/dt = (g - v)/tau; dg/dt = -g/2",
                "threshold = 'v > 0.2'\nreset = 'v = 0'\nreceptors = {slow = 'g'}\nparams = {tau = {uniform = "
                "[3, 9]}}") +
@@ -372,8 +402,7 @@ std::pair<std::vector<NeuronId>, std::vector<float>> own_outputs(const Model& mo
   return all;
 }
 
-TEST(OwnCells, GiveTheSameBitsOnEveryInstructionSetThreadCountAndCut) {
-  Model model = busy_own_cells();
+void expect_the_same_bits_everywhere(Model model) {
   const auto expected = own_outputs(model, 1);
   EXPECT_GT(expected.first.size(), 5000);
   for (const char* limit : {"scalar", "sse4", "avx2", "avx2-vaes", "avx512", "avx512-vaes"}) {
@@ -387,6 +416,10 @@ TEST(OwnCells, GiveTheSameBitsOnEveryInstructionSetThreadCountAndCut) {
   const auto reseeded = own_outputs(model, 1);
   model.reseedings.clear();
   EXPECT_FALSE(own_outputs(model, 1) == reseeded);
+}
+
+TEST(OwnCells, GiveTheSameBitsOnEveryInstructionSetThreadCountAndCut) {
+  for (const char* sign : {"=", "+="}) expect_the_same_bits_everywhere(busy_own_cells(sign));
 }
 
 }  // namespace

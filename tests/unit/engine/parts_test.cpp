@@ -188,7 +188,7 @@ TEST(Part, HasItsShareOfAMap) {
 }
 
 TEST(Part, SavesOnlyItsOwnState) {
-  Model model = seeded(module("m") + integrator("cells", 40'000));
+  Model model = seeded(module("m") + population("cells", 40'000, "IF_curr_delta"));
   model.parts = {{0, {0, 10'000}}, {0, {10'000, 40'000}}};
   Serial serial;
   Lockstep run(model, {}, serial, serial);

@@ -1,3 +1,4 @@
+#include "base/errors.h"
 #include "unit/engine/learning_rig.h"
 
 namespace myelin::learning_rig {
@@ -139,6 +140,48 @@ TEST_P(ChangedPair, ComesBackFromZero) {
   EXPECT_EQ(sent({{.weights = {weight}, .synapses = {synapse_key(0, 1)}}}),
             (std::vector<float>{0.25, weight + 0.25F}));
   EXPECT_EQ(sent({{.scale = 2}}), (std::vector<float>{0.25, 2 * weight + 0.25F}));
+}
+
+TEST_P(ChangedPair, SendsASmallWeightAfterAndBesideALargeOne) {
+  recording_.plan.emplace(0, changing(model_, {.scale = 1e9}));
+  EXPECT_EQ(sent({{.weights = {0.5}}}), (std::vector<float>{0.75, 0.75}));
+  EXPECT_EQ(sent({{.weights = {1e8}, .synapses = {synapse_key(0, 1)}}})[0], 0.75);
+  EXPECT_EQ(sent({{.scale = 0.5}})[0], 0.5);
+}
+
+TEST_P(ChangedPair, SetsEachOfItsRepeatedSynapses) {
+  for (const char* rows : {"[0, 0, -2, 2], [0, 0, -0.001, 5]", "[0, 0, 0, 2], [0, 0, -1, 5]"}) {
+    const Model model = seeded(module("a") + kTakesInterventions + firing_at("in", "3") + integrator("t", 1) +
+                               probe("a.t") + listed("a.in", "a.t", rows) + learns(GetParam()));
+    Recording recording(model);
+    recording.plan = {
+        {1, changing(model, {.weights = {-1, -3}, .synapses = {synapse_key(0, 0), synapse_key(0, 0, 1)}})}};
+    for (const auto& [tick, sum] : {std::pair{7, -1}, {10, -4}}) {
+      while (recording.run.tick() < tick) recording.step();
+      EXPECT_EQ(recording.run.outputs()[0].probes[0], sum) << rows;
+    }
+  }
+}
+
+TEST_P(ChangedPair, SumsAVolleyWithOneRounding) {
+  const Model model =
+      seeded(module("a") + kTakesInterventions + firing_at("in", "3") + integrator("t", 1) + probe("a.t") +
+             projection("a.in", "a.t", "{fixed_outdegree = 200000}", 1, 1) + learns(GetParam()));
+  Recording recording(model);
+  recording.plan = {{1, changing(model, {.weights = {0.1F}})}};
+  while (recording.run.tick() < 6) recording.step();
+  EXPECT_NEAR(recording.run.outputs()[0].probes[0], 20'000, 0.02);
+}
+
+TEST_P(ChangedPair, AsksForMemoryBeforeItSetsOrLoadsWeights) {
+  const auto refuse = [](std::int64_t /*bytes*/) -> std::shared_ptr<void> { throw RunError("no room"); };
+  Recording small(model_, {.claim_memory = refuse});
+  small.plan = {{0, changing(model_, {.scale = 2})}, {1, changing(model_, {.weights = {7}})}};
+  small.step();
+  EXPECT_THROW(small.step(), RunError);
+  sent({{.weights = {7}}});
+  Recording later(model_, {.claim_memory = refuse});
+  EXPECT_THROW(later.run.engine(0)->load(recording_.run.engine(0)->save({})), RunError);
 }
 
 TEST_P(ChangedPair, IsAsItWasOnceAnEarlierStateIsLoaded) {

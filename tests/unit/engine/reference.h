@@ -21,6 +21,7 @@ struct Neuron {
   float alpha_excitation = 0;
   float alpha_inhibition = 0;
   int refractory = 0;
+  float remainder = 0;  // of `v`, in a current-based cell
 };
 
 float power_of_two(float x);

@@ -37,7 +37,10 @@ bool settle(Neuron& n, float next, const OwnTerms& t) {
 
 bool leak_and_settle(Neuron& n, const OwnTerms& t, float current, float synaptic) {
   const float injected = current * t[kGain];
-  return settle(n, short_of_threshold(n.v, n.v * t[kLeak] + injected + synaptic, injected + synaptic, t), t);
+  const float due = injected - n.v * t[kLeak] + synaptic + n.remainder;
+  const float next = t.group.keeps_remainders ? n.v + due : n.v * t[kLeak] + injected + synaptic;
+  n.remainder = n.refractory == 0 && next < t[kThreshold] ? due - (next - n.v) : 0;
+  return settle(n, short_of_threshold(n.v, next, injected + synaptic, t), t);
 }
 
 float take_jump(Neuron& n) { return std::exchange(n.excitation, 0) - std::exchange(n.inhibition, 0); }

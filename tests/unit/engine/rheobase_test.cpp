@@ -56,6 +56,11 @@ TEST_P(Rheobase, AndALittleMoreFiresEveryCell) {
     EXPECT_EQ(cells_that_fire(round_cells(GetParam(), 1 + 5e-5 / step, step)), kRoundCells) << step;
 }
 
+TEST_P(Rheobase, AndAMillionthMoreFiresEveryCellAtFineSteps) {
+  for (const double step : {0.5, 0.1, 0.01})
+    EXPECT_EQ(cells_that_fire(round_cells(GetParam(), 1 + 1e-6, step)), kRoundCells) << step;
+}
+
 TEST_P(Rheobase, IsNoCurrentForACellThatRestsAtItsThreshold) {
   const std::string params = "tau_m = {values = [0.2, 1, 20]}, v_rest = -50, v_thresh = -50";
   const char* more = GetParam().starts_with("EIF") ? ", delta_T = 0, a = 0" : "";

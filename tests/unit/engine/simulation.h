@@ -30,6 +30,17 @@ inline std::string population(std::string_view name, std::size_t size, std::stri
       size, cell, params, initial);
 }
 
+inline std::string own_cell(std::string_view name, std::string_view equations, std::string_view more = "") {
+  return fmt::format("[[cell]]\nname = '{}'\nequations = '''{}'''\n{}\n", name, equations, more);
+}
+
+// The population m.p.
+inline std::string own_population(std::size_t size, std::string_view equations, std::string_view more = "",
+                                  std::string_view params = "") {
+  return own_cell("c", equations, more) + module("m") + "interventions = {deadline = 0, delay = 0}\n" +
+         population("p", size, "c", params);
+}
+
 // One neuron that fires in these ticks.
 inline std::string firing_at(std::string_view name, std::string_view ticks) {
   return population(name, 1, "SpikeSourceArray", fmt::format("spike_ticks = [[{}]]", ticks));

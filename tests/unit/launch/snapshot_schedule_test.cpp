@@ -43,6 +43,21 @@ TEST(SnapshotSchedule, StaysWithinATenthOfTheFreeDiskHoweverLongTheRunIs) {
   }
 }
 
+TEST(SnapshotSchedule, LeavesRoomForWeightsThatAnInterventionMaySet) {
+  const auto snapshots = [](bool takes_interventions) {
+    auto setup = scheduled(2e9, kHour);
+    setup.options = {.end = kHour};
+    Projection& projection = setup.model.projections.front();
+    projection.count = 10'000'000 / projection.from.size();
+    if (takes_interventions)
+      setup.model.sensors.push_back({.to = projection.to, .kind = Sensor::Kind::kInterventions});
+    schedule_snapshots(setup, std::vector(setup.model.part_count(), ModuleCost{.bytes = 1e6}));
+    return setup.options.unasked_snapshots.size();
+  };
+  EXPECT_EQ(snapshots(true), 2);  // of 40 MB, on two nodes
+  EXPECT_GT(snapshots(false), 40);
+}
+
 TEST(SnapshotSchedule, KeepsOnlyWhatWasAskedForOnAnUnknownDisk) {
   EXPECT_THAT(scheduled(0, kMaxTick).options.snapshots, ::testing::ElementsAre(320));
   const RunOptions options = scheduled(1e12, kHour).options;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
+#include "model/intervention.h"
 #include "model/load.h"
 #include "unit/model/example.h"
 #include "unit/model/own_cell_example.h"
@@ -99,6 +100,32 @@ TEST(Equations, PastTheirLimitsAreRefused) {
       {chain, "256 named expressions"}};
   for (const auto& [text, cause] : texts)
     EXPECT_THAT(refusal_of(model_of_equations(text)), testing::HasSubstr(cause));
+}
+
+TEST(Equations, LimitTheWorkOfAWholeModel) {
+  const auto repeated = [](int count, const std::string& text) {
+    std::string all;
+    for (int index = 0; index < count; ++index) all += fmt::format(fmt::runtime(text), index);
+    return all;
+  };
+  const std::string cell = "[[cell]]\nname = 'c{}'\nequations = '" + repeated(30, "x{} : 1;") + "z = 0" +
+                           repeated(1300, "+dt*{}") + "'\n" + repeated(30, "initial.x{} = 'z'\n");
+  EXPECT_THAT(refusal_of(repeated(8, cell) + model_of_equations("v : 1")),
+              testing::HasSubstr("all of a model's cells"));
+  EXPECT_THAT(refusal_of("[[cell]]\nname = 'c'\nequations = '" + repeated(64, "dx{}/dt = x0;") +
+                         "'\n[[module]]\nname = 'm'\n" +
+                         repeated(300, "[[module.population]]\nname = 'p{}'\nsize = 1\ncell = 'c'\n")),
+              testing::HasSubstr("once for each population"));
+}
+
+TEST(Equations, AllowTheStepThatMaxStepNames) {
+  EXPECT_NO_THROW(parse_model("step = 0.3333\n" + model_of_equations("v : 1", "max_step = 0.3333")));
+}
+
+TEST(Equations, HaveNoParametersThatAreTimes) {
+  Intervention set{.group = {0, {{0, 1}}}, .values = {{"start", {2e-7}}}};
+  snap_times(set, parse_model(model_of_equations("v : 1", "params.start = 0")));
+  EXPECT_EQ(set.values["start"][0], 2e-7);
 }
 
 TEST(Equations, TakeTheFirstMethodThatFits) {

@@ -33,5 +33,11 @@ TEST_F(CommandQueueTest, ASilentCommandIsPassedAndHasItsPlaceAgainWhenItWakes) {
   EXPECT_EQ(ahead_of(2, Stage::kWaiting, 2, 7 * kSecond), 9);
 }
 
+TEST_F(CommandQueueTest, ACommandThatIsPausedWhileStartingIsPassedToo) {
+  ahead_of(9, Stage::kStarting, 1);
+  EXPECT_EQ(ahead_of(2, Stage::kWaiting, 2, 4 * kSecond), 9);
+  EXPECT_EQ(ahead_of(2, Stage::kWaiting, 2, 6 * kSecond), 0);
+}
+
 }  // namespace
 }  // namespace myelin

@@ -42,5 +42,15 @@ TEST_F(SlowLink, APageIsSentAgainOnlyOnceItHasLeft) {
   EXPECT_EQ(sent.size(), 3);
 }
 
+TEST_F(SlowLink, APageThatWasLostGoesInPiecesAndSoDoTheNext) {
+  for (const Tick tick : {32, 32, 64}) {
+    ask_for_page(tick);
+    stuck->clear();
+  }
+  ASSERT_EQ(sent.size(), 3);
+  for (const int answer : {1, 2})
+    EXPECT_GT(std::get<msg::FileCopy>(sent[answer].second).piece.parcel.size, 0);
+}
+
 }  // namespace
 }  // namespace myelin

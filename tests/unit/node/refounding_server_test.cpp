@@ -21,5 +21,22 @@ TEST_F(BusyDisk, ARequestThatIsRepeatedOverANewConnectionGetsTheAnswerAndNoOther
   EXPECT_TRUE(std::holds_alternative<msg::Holdings>(sent[1].second));
 }
 
+TEST_F(BusyDisk, OnlyALeaveThatLapsesEndsSoonAfterItsCommand) {
+  for (const bool lapses : {false, true}) {
+    RefoundingServer server(context.host, 1, [](RunId /*run*/) {}, [] {});
+    Message request = msg::HoldingsRequest{.leave = true, .lapses = lapses};
+    server.receive(1, context.run->id, request, nullptr);
+    run_for(kSecond, [] {});
+    const auto ends_soon = [&] { return server.left_until() < context.host.now() + 5 * kSecond; };
+    server.disconnected(2);
+    EXPECT_FALSE(ends_soon());
+    server.disconnected(1);
+    EXPECT_EQ(ends_soon(), lapses);
+    Message reminder = msg::ParcelRequest{};
+    server.receive(3, context.run->id, reminder, nullptr);
+    EXPECT_FALSE(ends_soon());
+  }
+}
+
 }  // namespace
 }  // namespace myelin

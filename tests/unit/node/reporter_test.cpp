@@ -64,6 +64,18 @@ TEST(Reporter, ReportsMoreOftenInABurstButNotInAnOverloadThatLasts) {
   EXPECT_LT(reports_in_two_seconds(9 * kTickLength), 50);
 }
 
+TEST(Reporter, TakesTheTimeFromTheFirstBulletinAfterASuspend) {
+  testing::LoneNode node;
+  node.context.progress = {.phase = Phase::kRunning, .clock = 1};
+  node.context.clock.observe({1, 0}, node.context.now, node.context.now);
+  const TickPort port(node.context);
+  Reporter reporter(node.context, port, true);
+  msg::Bulletin bulletin{.leader = 1, .progress = node.context.progress, .members = {0, 1, 2}};
+  bulletin.reading = {1, 500 * kMillisecond};
+  reporter.receive(1, bulletin);
+  EXPECT_EQ(node.context.run_time(), 500 * kMillisecond);
+}
+
 // Node 0 reports through node 4, and node 1 leads.
 class Relayed : public ::testing::Test, protected testing::LoneNode {
  protected:

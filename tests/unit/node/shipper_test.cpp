@@ -188,5 +188,21 @@ TEST_F(ShipperTest, BlocksPassACheckpointThatIsUnderWayAndItGoesOnce) {
   EXPECT_EQ(checkpoints, 1);
 }
 
+TEST_F(ShipperTest, ShipmentsThatKeepGettingLostBecomeSmall) {
+  Tail tail = Tail::at_first_tick(0, 0);
+  while (tail.end() < 10 * kBlockTicks) {
+    Block block = *testing::block_at(tail.end());
+    block.unrecorded.resize(kSmallShipment);
+    tail.extend(std::make_shared<Block>(block));
+  }
+  Shipper shipper(context);
+  for (int asked = 0; asked < 4; ++asked) {
+    shipper.receive(1, {.module = 0, .from = 0});
+    run_for(kSecond, [&] { shipper.poll(tail, 0); });
+  }
+  EXPECT_EQ(std::get<msg::Shipment>(sent.front().second).blocks.size(), 10);
+  EXPECT_EQ(std::get<msg::Shipment>(sent.back().second).blocks.size(), 1);
+}
+
 }  // namespace
 }  // namespace myelin

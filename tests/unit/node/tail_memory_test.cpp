@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/errors.h"
 #include "sim/world/world.h"
 #include "unit/protocol/example.h"
 
@@ -31,6 +32,12 @@ TEST(TailMemory, HasRoomForWhatWasPlannedAndAQuarterOfTheRest) {
   EXPECT_FALSE(memory.is_short(49 * kMB, 30 * kMB));
   EXPECT_TRUE(memory.is_short(51 * kMB, 30 * kMB));
   EXPECT_TRUE(memory.is_short(61 * kMB, 61 * kMB)) << "the module fires more than was planned";
+
+  std::shared_ptr<void> claim = context.claimed_memory->claim(0, 20 * kMB);
+  EXPECT_TRUE(memory.is_short(19 * kMB, 0));
+  EXPECT_THROW(context.claimed_memory->claim(1, 20 * kMB), RunError);
+  claim.reset();
+  EXPECT_NO_THROW(context.claimed_memory->claim(1, 20 * kMB));
 }
 
 }  // namespace

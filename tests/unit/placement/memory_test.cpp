@@ -25,5 +25,18 @@ TEST(Memory, OnlyStoredSynapsesTakeAny) {
   EXPECT_GT(bytes_with(Rule::kFixedIndegree, 10'000), 2e8);
 }
 
+TEST(Memory, EveryNodeNeedsRoomForSeveralCopiesOfArraysAndStimuli) {
+  const Model plain = modules_of({1000});
+  Model listed = plain;
+  listed.modules[0].populations[0].listed["tau_m"].resize(1000);
+  EXPECT_EQ(model_bytes(listed) - model_bytes(plain), 32'000);
+  Model spiking = plain;
+  spiking.modules[0].populations[0].spike_ticks.assign(1, std::vector<Step>(1000));
+  EXPECT_NEAR(model_bytes(spiking) - model_bytes(plain), 32'000, 100);
+  Model stimulated = plain;
+  stimulated.stimuli.resize(1000);
+  EXPECT_GT(model_bytes(stimulated) - model_bytes(plain), 500'000);
+}
+
 }  // namespace
 }  // namespace myelin

@@ -76,8 +76,8 @@ TEST_F(RecordFile, AFileOfAnotherKindOrRunIsDamaged) {
   }
 }
 
-TEST_F(RecordFile, Formats1To4AreReadAndOthersRefused) {
-  EXPECT_EQ(file[4], 4);
+TEST_F(RecordFile, Formats1To5AreReadAndOthersRefused) {
+  EXPECT_EQ(file[4], 5);
   const auto scan_as = [&](std::uint8_t version) {
     file[4] = version;
     const Digest checksum = hash(ByteView(file).first(8), kSalt);
@@ -89,7 +89,8 @@ TEST_F(RecordFile, Formats1To4AreReadAndOthersRefused) {
   EXPECT_TRUE(scan_as(2).whole);
   EXPECT_TRUE(scan_as(3).whole);
   EXPECT_TRUE(scan_as(4).whole);
-  EXPECT_THROW(scan_as(5), RunError);
+  EXPECT_TRUE(scan_as(5).whole);
+  EXPECT_THROW(scan_as(6), RunError);
 }
 
 }  // namespace

@@ -46,6 +46,7 @@ class LoneNode : private Host, private TickHost {
   };
 
   Nanos now() override { return world_.now(); }
+  Nanos since_boot() override { return world_.now() + suspended; }
   std::uint64_t random() override { return world_.random().next(); }
   Nanos unread_for() override { return unread; }
   Nanos cpu_used() override { return 0; }
@@ -85,6 +86,7 @@ class LoneNode : private Host, private TickHost {
   std::vector<std::int64_t> ranks;  // of the jobs
   std::map<Peer, std::size_t> backlogs;
   Nanos unread = 0;
+  Nanos suspended = 0;
   std::optional<std::map<Channel, std::size_t>> stuck;  // in their place: all that has been sent
 };
 

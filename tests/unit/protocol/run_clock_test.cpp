@@ -83,6 +83,18 @@ TEST_F(RunClockTest, FollowsAStepAtTheNextReading) {
   EXPECT_EQ(error(), 0);
 }
 
+TEST_F(RunClockTest, AReadingThatNobodyAskedForOnlyMovesItForward) {
+  ask(100, 100);
+  clock.catch_up({1, local + offset - kSecond}, local);
+  clock.catch_up({1, local + offset + kMillisecond}, local);
+  clock.catch_up({2, local + offset + kSecond}, local);
+  EXPECT_EQ(error(), 0);
+  offset += kSecond;
+  clock.catch_up({1, local + offset}, local);
+  EXPECT_EQ(error(), 0);
+  EXPECT_GE(clock.at_most(local), local + offset);
+}
+
 TEST_F(RunClockTest, FollowsDriftThatIsSmallerThanTheRoundTrip) {
   for (int reading = 0; reading < 1000; ++reading) {
     offset += 4 * kMicrosecond;

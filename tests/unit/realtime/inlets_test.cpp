@@ -100,6 +100,18 @@ TEST_F(InletsTest, ASupplierFarBehindItsTwinIsToldToSkipAhead) {
   EXPECT_THAT(asked(kMillisecond), ElementsAre(Pair(1, 100)));
 }
 
+TEST_F(InletsTest, ASenderThatIsFarAheadIsHeardAgainOnceHalfOfItsSpikesAreUsed) {
+  frame(1, 0, 4);
+  const std::vector<std::uint32_t> volley(20'000);
+  while (known_until() < 1000) ticks.heard[link].push(volley);
+  frame(1, 1000, 1004);
+  EXPECT_THAT(asked(kSecond), ElementsAre(Pair(1, msg::kCancel), Pair(2, msg::kCancel)));
+  inlets.need_from(0, 400);
+  EXPECT_THAT(asked(kSecond), IsEmpty());
+  inlets.need_from(0, 600);
+  EXPECT_THAT(asked(kMillisecond), ElementsAre(Pair(1, 1004), Pair(2, 1004)));
+}
+
 TEST_F(InletsTest, ACopyOnThisNodeIsEnoughOnlyWhileItKeepsUp) {
   Track& own = ticks.projected[1];
   own.reset(0);

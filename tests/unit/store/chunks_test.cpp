@@ -202,6 +202,8 @@ TEST_F(ChunkStoreTest, AsksTheSameNodeForTheRestOfAChunkThatComesInParts) {
 }
 
 TEST_F(ChunkStoreTest, NamesTheLostTicksOnlyOnceEveryNodeIsSureThatItLacksThem) {
+  for (int node = 0; node < 3; ++node) answer({});
+  wait(6 * kSecond);  // for a command to say that it recomputes them
   answer({}, kChunkTicks);
   answer({});
   answer({});

@@ -76,9 +76,16 @@ TEST_F(ListStoreTest, WaitsForTheCommandUntilATickIsSaved) {
 
 TEST_F(ListStoreTest, FailsTheRunOnlyOnceEveryNodeHasSaidThatItLacksThem) {
   context.progress.saved = kBlockTicks;
-  run(1, 1);
+  for (int second = 0; second < 8; ++second) run(1, 1);
   EXPECT_EQ(context.failure, "");
   run(kNoNode);
+  EXPECT_EQ(context.failure, "") << "a command may be about to restore them";
+  for (int second = 0; second < 8; ++second) {
+    context.hear_of_restoring();
+    run(kNoNode);
+  }
+  EXPECT_EQ(context.failure, "");
+  for (int second = 0; second < 5; ++second) run(kNoNode);
   EXPECT_THAT(context.failure, HasSubstr("no node has a good copy of the synapse lists"));
   EXPECT_FALSE(taken);
 }

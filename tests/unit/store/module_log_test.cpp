@@ -30,6 +30,7 @@ class ModuleLogTest : public ::testing::Test, protected testing::LoneNode {
   void restart() { log.emplace(context, recover_log(files(), *context.run)); }
   void hear_of_saved(Tick saved) {
     context.progress.clock = 1;
+    context.hear_leader(context.members);
     context.progress.saved = saved;
   }
 

@@ -52,6 +52,8 @@ HWY_INLINE Doubles entries(const double* table, Longs indices) {
   return load_entries(kDouble, table, listed.data());
 }
 
+#endif
+
 // A small whole number that is added to this is left in the low bits.
 inline constexpr double kDoubleRounder = 0x1.8p52;
 
@@ -86,8 +88,6 @@ HWY_INLINE Doubles exp_slope_of(Doubles x) {
   return hn::IfThenElse(hn::Abs(x) < doubles(0.35), series_of(kExpSlopeTerms, x),
                         (exp_of(x) - doubles(1)) / x);
 }
-
-#endif
 
 }  // namespace myelin::engine::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -1,0 +1,89 @@
+# The changed tests of 0.4.0
+
+A model which wrote none of the changes judged them, from 12b0619e to 84a81d03. It read the diffs, and ran scripts on others' builds, two cores of a machine at a load of 50 to 130.
+
+## Existing tests
+
+No seed was changed. Changes of timing or workload are all in this table.
+
+| test | as strict? |
+|---|---|
+| `test_in_an_outage_the_saved_mark…` | **No.** It was changed to end a failure. `saved()` now raises where no node answers, which is documented, and the test expects that. But it has one round for ten, and compares the mark with its reader only after the link is back and the run has gone on, when that can hardly fail. A cut from only some nodes would keep the old check |
+| `log_spread_test.cpp` | Yes, together with `Hold.NobodyApplies…`, which checks that nothing is applied while a member is awaited. The old test had saving go on after 1 s. The design now waits: the tests allow 0.4 s for a silent zone, 4 s for a member without a vote and 6.5 s for a stalled disk. That costs availability. No unit test joins the two halves; the cases of two zones do |
+| `recording_client.cpp` | Its workload changed to end two failures: the inner loop stops once the run has ended, as the outer one did. Justified, since `ended()` asks no node and the check is unchanged |
+| `samples.py`, `test_now_is_never_early…` | Stricter. The second at first passed a value that was always a tick early, and now does not |
+| `chunks_test.cpp`, `list_store_test.cpp` | The failure comes 5 to 6 s later, so that a command can recompute. It is still asserted |
+| `test_a_chunk_that_is_damaged_in_every_copy…`, `test_one_unreadable_input_log…` | Stricter: `resume` must succeed, where it had to refuse |
+| `test_log_returns.py`, `test_lost_holders.py`, `replacements.cpp`, `operator.cpp` | The same outcome, after a step that the operator must now take: `--without`, `cluster up` or `drain --undo`. The simulation goes on if three undos fail |
+| `wrapped.cpp` | Narrower: it waits for a command's background work, and leaves out the new renewing thread, so it meets no race of either |
+| `test_interruptions.py` | Another exact value: `tick()` is 60, where the next new step begins, and not 20 |
+| `test_senders.py` | Slightly looser: a step that returns is held to the ticks that it reports. The test had a race |
+| `test_view.py` | Compares the address, since the URL's secret is new at each start |
+| The PyNN, format and engine tests, and the other unit tests | Yes. They name the old default timestep, add cases or follow a signature. No pinned digest changed. `parts_test.cpp` takes another cell |
+
+## tests/cases
+
+194 scripts, and the functions of 20 rigs, were compared with their originals by their syntax trees. Three later scripts were compared only by their numbers and operators, and a fourth was only read. Verdicts keep their sense, and set-ups are the same, except:
+
+| script | difference | on a build with the bug |
+|---|---|---|
+| `ros_busy_topics_starve…` | After a failure under load, it starts afresh if even a leg got few turns. Its pass mark is the original one | fails on 0.3.0 |
+| `saved_is_behind_a_reader…` | Ends at the first `RunError` | fails 2 of 2 on 0.3.0 |
+| `now_waits_for_a_stalled_run` | 30 s for 3, with the nodes paused throughout | fails 1 of 1 |
+| `stop_exits_0_though…` | 8 tries for 40 | fails 1 of 1 |
+| `now_goes_back_after_a_resume` | Had 5 tries for 15, and has 15 again | failed only 3 of 5 with 5 tries |
+| `nan_never_fails_a_robot_that_sends_in_batches` | Also holds if the stream raises, as its text allows. The original's verdict does not | not run |
+| `stop_does_not_name…`, `recomputing_insists…` | A patched version for an old release; at least two spares for exactly two | not run |
+| `resume_exits_0_beside_damage…` | Stricter: any status | not run |
+| `reserve_without_lists_fails_the_run` | **Deleted**, since it met its trigger only sometimes. Only a unit test is left | not run |
+
+CI skips the scripts in `timed.txt`, an open script that cannot be set up, and all of them where namespaces cannot be made.
+
+## Races and timing
+
+66 scripts were run on builds with their fixes, most of them once, and held in 69 of 70 runs. `punctual_samples…` was starved once, and is now in `timed.txt`. The two tests of offers and `now()` in `test_robot_calls.py` passed 25 of 25.
+
+`inputs_follower_ends_with_a_gap…` found its fault in a whole suite at a load of 110, and held in one run here. Its second fix, in 84a81d03, was not run here.
+
+By reading, a stall could fail these:
+- `zone_loss_takes_accepted_samples`: 275 ms to spare between a pause and a kill.
+- `python_hides_logged_input…`: 50 ms for a message to leave.
+- `suspended_holder…`, `report_blames…` and `run_log_says…`: they count late ticks, or need a run that keeps up.
+- `ros_robot_drives_again…`: the ROS node must start within 9 s.
+
+## Not checked
+
+Nothing was run on an idle machine, and no C++ test or simulation was run. The scripts that limit memory or a disk were only read. Most scripts were not run on a build with their bug. New files of engine tests, and of units and signs, were not read.
+
+## A second check, from 0c9bef79 to ea518c24
+
+Another model which wrote none of the changes read them all. The verdicts are on the tests as they stood at ea518c24. No seed was changed.
+
+| weaker test | why | smallest mend |
+|---|---|---|
+| `resume_says_nothing_is_saved…` | The limit after the kill is 200 s for 40, so a silent stall of 3 minutes passes | The saved mark must move within 40 s |
+| `CutOffStart` in `rigs/views.py` | A command that hangs, or ends early after erasing the run, counts as a miss and is tried again | Fail on a hang or an erased folder first |
+| `run_log_says…` | Lag or a degraded run after the cut counts as a miss, so occasional harm from the cut is tried again | Require that the saved mark has risen |
+| `test_copying_old_ticks_*` | Their nodes got a niceness of -15 to end a failure, which changes a fault test's timing. That was not tried on a build with the bug. The nodes also outrank other tests | Undo it |
+| `finished_at_1000` | It discards set-ups in which a seat has moved. A repair once [stood still](bugs/two-tests-took-a-starved-node-for-a-fault.md) where that seems to have happened | List that as a known issue |
+| `woken_leader_sets…` | It is in `timed.txt`, and no other test has a suspended leader. The other eight new scripts there have unit tests of their fixes | Add a unit test |
+
+| other change | verdict |
+|---|---|
+| `test_cases.py` | As strict. Only a miss is tried again, never a fault or a failed set-up. Twelve misses fail, unless the case is open |
+| The other uses of `hit`, and the longer waits | As strict. They concern the set-up or a draw. In `ros_scan…` and `ros_subscriber…` a second topic has 30 s for 5, and the bugs were that it never came |
+| `run_ends_well_without…` | As strict, with a planted placement. It finds its fault 2 of 2 on 0.3.0, and holds 2 of 2 on 0c9bef79 |
+| `test_learning_faults.py` | As strict. It chooses the holders anew for each try, and a page must still be mended in place |
+| `test_undone_foundings.py`, `test_tried_backups.py`, `test_mistaken_retirements.py` | Stricter. The last waits 1,000 ticks longer before its kill, and a new variant that is expected to fail has the case without that wait |
+| `refounding_test.cpp` | As strict: another exact name, which the fix of `reclaim` requires |
+| `synapse_export…`, `ros_busy_topics…` | Stricter: a wrong export is always a fault, and the pass mark is the original one |
+| `rigs/commands.py`, `test_last_copies.py`, `consensus/cluster.*`, since 12b0619e | Nothing is weaker. The first two are new, and the third has a parameter whose default changes nothing |
+
+By reading, three cases could fail by chance:
+- `restarted_member_releases…` has 4 s for steps of which 2.5 s are sleeps. It held 2 of 2 at a load of about 100.
+- `resume_hides_overdue_ticks…` fails if the brain is not late enough, or takes 100 s to resume. It held 1 of 1.
+- `run_ends_well_without…` fails if an early false suspicion gives both holders a seat.
+
+Besides those three, only `test_undone_foundings.py`, `test_exiting_nodes.py` and two variants of `test_tried_backups.py` were run, on 172d255b, and gave their expected results. No C++ test was run.
+
+The six mends that this check proposed were then made as proposed. The two `test_copying_old_ticks_*` are as they were, and run alone.

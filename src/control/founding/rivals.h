@@ -1,0 +1,20 @@
+// Two commands that each knew only a part of the cluster can each complete a founding. Their numbers are then
+// drawn by chance, and say nothing of which history is the run's.
+#pragma once
+
+#include "protocol/replica_state.h"
+
+namespace myelin {
+
+// Either side may have foundings that the other does not descend from. The histories part at the first.
+Founding shared_history(std::span<const Founding> one, std::span<const Founding> other);
+// Whether the node has saved ticks that the other history lacks, under a complete founding which that
+// neither descends from nor overrules. No founding of that history can have given them up.
+bool has_rival_history(const ReplicaState& node, std::span<const Founding> other);
+// Of two logs of one generation: whether they have saved the same tick under different clocks, as when one is
+// from a copy of the cluster that was resumed.
+bool have_parted(const ReplicaState& one, const ReplicaState& other);
+// Whether the later one's clock began past the other's end, so that nothing shows that it went on from there.
+bool may_have_parted(const ReplicaState& ended, const ReplicaState& later);
+
+}  // namespace myelin

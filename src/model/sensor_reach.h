@@ -1,0 +1,20 @@
+#pragma once
+
+#include <set>
+
+#include "model/model.h"
+
+namespace myelin {
+
+// The whole modules that a sensor acts on: that of its `to`, and those whose learning it modulates.
+inline std::set<ModuleId> modules_reached(const Model& model, const Sensor& sensor) {
+  std::set<ModuleId> modules = {sensor.to.module};
+  for (const Projection& projection : model.projections) {
+    if (!projection.plasticity || !projection.plasticity->modulator) continue;
+    const auto index = projection.plasticity->modulator->sensor;
+    if (index && model.sensors[*index].name == sensor.name) modules.insert(projection.to.module);
+  }
+  return modules;
+}
+
+}  // namespace myelin
