@@ -10,7 +10,7 @@ find_files = $(sort $(shell find $(wildcard $(1)) -type f \( $(2) \)))
 CPP_FILES = $(call find_files,include src tests benchmarks python,-name '*.cpp' -o -name '*.h')
 PYTHON_SOURCE = $(call find_files,benchmarks python tools examples,-name '*.py')
 
-.PHONY: build build-tests demo test test-cpp test-spec test-python sanitize sanitize-address sanitize-thread
+.PHONY: build build-tests demo test test-cpp test-spec test-python test-races sanitize sanitize-address sanitize-thread
 .PHONY: lint format ros wheel clean packages packages-test configure configure-python
 
 build: configure
@@ -39,8 +39,12 @@ test-spec: packages
 # Tests send SIGINT and SIGHUP, which a job in the background or under nohup would inherit as ignored.
 PYTEST = env --default-signal=INT,HUP --unset=MAKEFLAGS $(VENV)/pytest
 test-python: build-tests packages-test ros
-	$(PYTEST) -m 'not alone' --numprocesses $(PYTEST_JOBS) --dist worksteal
-	$(PYTEST) -m alone tests/regressions
+	$(PYTEST) -m 'not alone and not race' --numprocesses $(PYTEST_JOBS) --dist worksteal
+	$(PYTEST) -m 'alone and not race' tests/regressions
+
+# These need a race, a drawn placement, a sleep or a measured size, so they are no gate. A failure is still a bug.
+test-races: build-tests packages-test ros
+	$(PYTEST) -m race --numprocesses $(PYTEST_JOBS) --dist worksteal -rfEs
 
 sanitize: sanitize-address sanitize-thread
 

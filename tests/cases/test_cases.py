@@ -15,6 +15,8 @@ import pytest
 from built_package import BUILD, REPOSITORY
 from rigs.statuses import FAULT, HELD, MISSED, UNSUPPORTED
 
+pytestmark = pytest.mark.race
+
 CASES = Path(__file__).parent
 CONTROL = os.environ.get("CONTROL") == "1"
 OPEN = dict(line.split() for line in (CASES / "open.txt").read_text().splitlines() if line[0] != "#")
