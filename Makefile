@@ -10,8 +10,8 @@ find_files = $(sort $(shell find $(wildcard $(1)) -type f \( $(2) \)))
 CPP_FILES = $(call find_files,include src tests benchmarks python,-name '*.cpp' -o -name '*.h')
 PYTHON_SOURCE = $(call find_files,benchmarks python tools examples,-name '*.py')
 
-.PHONY: build build-tests demo test test-cpp test-spec test-python test-races sanitize sanitize-address sanitize-thread
-.PHONY: lint format ros wheel clean packages packages-test configure configure-python
+.PHONY: build build-tests demo test test-cpp test-spec test-python test-races admit
+.PHONY: sanitize sanitize-address sanitize-thread lint format ros wheel clean packages packages-test configure configure-python
 
 build: configure
 	cmake --build $(BUILD) --parallel $(JOBS) --target myelin
@@ -44,7 +44,13 @@ test-python: build-tests packages-test ros
 
 # These need a race, a drawn placement, a sleep or a measured size, so they are no gate. A failure is still a bug.
 test-races: build-tests packages-test ros
-	$(PYTEST) -m race --numprocesses $(PYTEST_JOBS) --dist worksteal -rfEs
+	status=0; \
+	$(PYTEST) -m 'race and not alone' -rfEs --no-fold-skipped --numprocesses $(PYTEST_JOBS) --dist worksteal || status=1; \
+	$(PYTEST) -m 'race and alone' -rfEs --no-fold-skipped && exit $$status
+
+# A new test of real processes must pass this before it joins `make test`.
+admit: build-tests packages-test ros
+	JOBS=$(PYTEST_JOBS) BUSY=$$(( $(JOBS) / 2 )) tools/admit.sh $(TESTS)
 
 sanitize: sanitize-address sanitize-thread
 

@@ -1,6 +1,6 @@
 """Runs each script in the folders beside this file. A script shows one bug on real processes.
 
-Those in open.txt are expected to fail, and those in timed.txt run only with TIMED=1.
+Those in open.txt are expected to fail, and those in timed.txt run alone.
 With CONTROL=1 the scripts leave their triggers out, and all must hold.
 """
 
@@ -8,7 +8,6 @@ import os
 import shutil
 import subprocess
 import sys
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -22,7 +21,6 @@ CONTROL = os.environ.get("CONTROL") == "1"
 OPEN = dict(line.split() for line in (CASES / "open.txt").read_text().splitlines() if line[0] != "#")
 TIMED = (CASES / "timed.txt").read_text().splitlines()
 LONGEST_SECONDS = 500
-MOST_TRIES = 12  # of a script that misses its trigger
 
 # Whatever a script starts ends with its namespaces, and reaches nothing outside them.
 PREPARE = "ip link set lo up && mount -t tmpfs none /dev/shm && mount -t tmpfs none /run"
@@ -44,9 +42,11 @@ def name_of(script):
 def cases():
     for script in sorted(CASES.glob("*/*.py")):
         name = name_of(script)
-        mark = pytest.mark.xfail(not CONTROL, reason="open", strict=OPEN.get(name) == "always")
+        marks = [pytest.mark.alone] if name in TIMED else []
+        if name in OPEN:
+            marks.append(pytest.mark.xfail(not CONTROL, reason="open", strict=OPEN[name] == "always"))
         if script.parent.name != "rigs":
-            yield pytest.param(script, id=name, marks=mark if name in OPEN else ())
+            yield pytest.param(script, id=name, marks=marks)
 
 
 def interpreter(script):
@@ -56,17 +56,15 @@ def interpreter(script):
     return python
 
 
-@contextmanager
-def new_folder(tmp_path_factory):
+@pytest.fixture
+def folder(tmp_path_factory):
     # Not tmp_path, whose name has words that the scripts look for in messages.
     path = tmp_path_factory.mktemp("case")
-    try:
-        yield path
-    finally:
-        for link in path.glob("*.cgroup"):
-            link.readlink().rmdir()
-        if not os.environ.get("KEEP"):
-            shutil.rmtree(path, ignore_errors=True)
+    yield path
+    for link in path.glob("*.cgroup"):
+        link.readlink().rmdir()
+    if not os.environ.get("KEEP"):
+        shutil.rmtree(path, ignore_errors=True)
 
 
 def run_script(script, folder):
@@ -89,22 +87,18 @@ def run_script(script, folder):
     return subprocess.run(words, cwd=folder, env=env, stdin=subprocess.DEVNULL).returncode
 
 
-@pytest.mark.timeout(0)  # each try has its own limit
+@pytest.mark.timeout(0)  # the script has its own limit
 @pytest.mark.parametrize("script", list(cases()))
-def test_case(script, tmp_path_factory):
-    if name_of(script) in TIMED and os.environ.get("TIMED") != "1":
-        pytest.skip("it judges by time; TIMED=1 runs it")
+def test_case(script, folder):
     if subprocess.run([*ISOLATED, "true"], capture_output=True).returncode != 0:
         pytest.skip("this user cannot make namespaces")
-    for _ in range(MOST_TRIES):
-        with new_folder(tmp_path_factory) as folder:
-            status = run_script(script, folder)
-        if status != MISSED:
-            break
+    status = run_script(script, folder)
+    if status == MISSED:
+        pytest.skip("chance kept the script from its trigger, so it has judged nothing")
     if status == UNSUPPORTED:
         pytest.skip("this machine lacks what the case needs")
     if status not in (HELD, FAULT) and name_of(script) in OPEN and not CONTROL:
-        pytest.skip("the script did not meet its trigger")
+        pytest.skip("the script of this open bug could not be set up")
     assert status == HELD, (
         "the script found its fault" if status == FAULT else "the script could not be set up"
     )

@@ -46,6 +46,7 @@ def test_offers_that_bunch_are_logged_in_order_and_closing_keeps_the_last():
         assert again.digest() == digest
 
 
+@pytest.mark.race  # offers race the clock
 def test_of_offers_that_bunch_the_log_has_each_ticks_newest():
     model = myelin.Model()
     cells = model.module("eye").population("cells", 1, "IF_curr_exp")

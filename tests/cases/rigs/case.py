@@ -29,7 +29,7 @@ def need(condition, what):
 
 
 def hit(condition, what):
-    """For a trigger that takes luck. The script starts afresh, so nothing that the system owes goes here."""
+    """For a trigger that takes luck. A miss is a skip, so nothing that the system owes goes here."""
     if not condition:
         leave(MISSED, "MISSED THE TRIGGER:", what)
     return condition

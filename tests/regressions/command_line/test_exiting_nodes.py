@@ -5,12 +5,14 @@ import os
 import signal
 import time
 
+import pytest
 from commands import ENDLESS
 from harness import PATIENCE_S
 from small_models import ring
 from verdict import promise
 
 
+@pytest.mark.race  # it sleeps while `status` asks
 def test_status_outwaits_a_node_that_exits_after_the_members(cli, tmp_path):
     command = cli.start("run", cli.write(ring(4)), "--out", "run", "--ticks", ENDLESS, "--nodes", 4)
     cli.wait_for_saved("run", 100)

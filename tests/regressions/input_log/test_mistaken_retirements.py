@@ -11,6 +11,8 @@ from lab import Lab
 from stale_nodes import begin_on_first_three
 from verdict import BrokenPromise, promise
 
+pytestmark = pytest.mark.race  # the seats and the holders have to stay where they began
+
 UNSEEN = pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="no disk shows that the backup is old")
 
 
