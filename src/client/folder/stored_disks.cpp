@@ -28,10 +28,13 @@ bool change_log(const RunFolder& folder, NodeId member, const std::function<void
   };
   try {
     if (!on_node_data(folder, member, is_inside)) return false;
-    const std::unique_ptr<Files> disk = open_existing_files(folder.node_data(member));
-    if (disk->list(log).empty()) return false;
-    change(*disk);
-    return true;
+    bool has_log = false;
+    DiskCaller(folder.node_data(member)).to_its_end([&] {
+      const std::unique_ptr<Files> disk = open_existing_files(folder.node_data(member));
+      has_log = !disk->list(log).empty();
+      if (has_log) change(*disk);
+    });
+    return has_log;
   } catch (const DiskError&) {
     return false;
   }

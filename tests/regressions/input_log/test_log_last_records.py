@@ -6,9 +6,9 @@ import signal
 from pathlib import Path
 
 import myelin
-from bad_disks import flip, records
-from commands import ENDLESS, attempt, await_folder
-from harness import wait_until
+from bad_disks import flip, records, with_fault
+from commands import ENDLESS, attempt, await_folder, begin, within
+from harness import PATIENCE_S, wait_until
 from small_models import rover_ring
 from stale_nodes import extend_and_lose, finished_at_1000
 from verdict import promise
@@ -67,16 +67,28 @@ def test_a_local_run_is_read_whole_though_one_logs_last_record_is_damaged(cli):
         assert len(cli.rows("run", "actuators")) == seen
 
 
-def test_a_save_that_is_left_on_one_disk_is_read_and_outlives_that_log_too(cli):
+def leave_a_save_on_one_disk(cli):
     seen, (last, set_back) = cut_power_before_any_mark(cli)
     at, record = records(set_back)[-2]
     os.truncate(set_back, at + len(record))
+    return seen, last
+
+
+def test_a_save_that_is_left_on_one_disk_is_read_and_outlives_that_log_too(cli):
+    seen, last = leave_a_save_on_one_disk(cli)
     with promise():
         assert len(cli.rows("run", "actuators")) == seen
         last.unlink()
         assert len(cli.rows("run", "actuators")) == seen
         cli("stop", "run")
         assert len(cli.rows("run", "actuators")) == seen
+
+
+def test_a_reader_names_a_disk_that_hangs_while_it_copies_such_a_save(cli):
+    leave_a_save_on_one_disk(cli)
+    read = begin(with_fault(cli, "rename", "delay_enter=1000s", everywhere=False), "digest", "run")
+    with promise():
+        assert within(PATIENCE_S, lambda: "waiting for disks that do not answer: node" in read.stderr())
 
 
 def test_an_ended_runs_events_are_the_same_from_an_old_disk_and_a_member_that_was_away(cli):
