@@ -149,8 +149,19 @@ void Reporter::count_usage() {
   total += figures.usage;
   total.messages += context_.host.repeated_packets();
   total.cpu = context_.host.cpu_used();
-  if (counting_) usage_.usage += total - counted_until_;
-  counted_until_ = total;
+  const Usage more = total - std::exchange(counted_until_, total);
+  usage_.machine = context_.host.machine_times();
+  const MachineUse use = context_.host.machine_use();
+  const MachineUse used = std::exchange(used_until_, use);
+  if (!counting_) return void(counting_since_ = context_.now);
+  usage_.usage += more;
+  // A reading may be from before the first tick.
+  if (static_cast<Nanos>(used.wall_ms) * kMillisecond >= counting_since_) add_change(usage_.use, used, use);
+  if (!context_.running()) return;
+  const auto tick_at = [&](Nanos time) {
+    return (context_.clock.time(time) - context_.progress.origin) / kTickLength;
+  };
+  usage_.tick = tick_at(usage_.machine.at);
 }
 
 // For as long as the wall time counts, which it also does while a resume plays the sealed ticks.

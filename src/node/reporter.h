@@ -93,6 +93,8 @@ class Reporter {
   std::uint64_t prepared_clock_ = 0;
   Nanos prepared_wall_ = 0;  // the run's total when this node first heard of that clock
   Usage counted_until_;
+  MachineUse used_until_;
+  Nanos counting_since_ = 0;
 };
 
 }  // namespace myelin

@@ -46,6 +46,8 @@ class RunHost : public Host {
   Nanos unread_for() override { return host_.unread_for(); }
   std::uint64_t random() override { return host_.random(); }
   Nanos cpu_used() override { return host_.cpu_used(); }
+  MachineTimes machine_times() override { return host_.machine_times(); }
+  MachineUse machine_use() override { return host_.machine_use(); }
   std::int64_t peak_memory() override { return host_.peak_memory(); }
   std::int64_t memory_limit() override { return host_.memory_limit(); }
   std::size_t small_bytes(std::size_t usual) override { return host_.small_bytes(usual); }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "platform/files.h"
+#include "platform/machine_times.h"
 #include "platform/tick_host.h"
 
 namespace myelin {
@@ -60,6 +61,9 @@ class Host {
   // Differs from call to call and from start to start. Never feeds a result.
   virtual std::uint64_t random() = 0;
   virtual Nanos cpu_used() = 0;
+  // Of a node. Both cost next to nothing, and stay fresh only while one of them is being asked for.
+  virtual MachineTimes machine_times() { return {}; }
+  virtual MachineUse machine_use() { return {}; }
   // The most bytes that this process has had resident, where there is one to ask.
   virtual std::int64_t peak_memory() { return 0; }
   virtual void forget_peak_memory() {}

@@ -7,6 +7,8 @@
 
 #include "base/mostly_narrow.h"
 #include "base/whole_numbers.h"
+#include "platform/machine_times.h"
+#include "protocol/arms.h"
 #include "protocol/holdups.h"
 #include "protocol/hop_stages.h"
 #include "protocol/state.h"
@@ -68,7 +70,12 @@ struct NodeUsage {
   std::int64_t peak_memory = 0;  // in bytes
   Nanos round_trip = 0;          // of its frames of late, or 0
   HopStages stages;
-  MYELIN_FIELDS(node, incarnation, usage, peak_memory, round_trip, stages)
+  MachineTimes machine;
+  Tick tick = 0;               // on the run's clock, when `machine` was read
+  MachineUse use;              // while the run was running
+  std::vector<ArmUsage> arms;  // with the lever off and on, if there is one
+  MYELIN_FIELDS(node, incarnation, usage, peak_memory, round_trip, stages, machine, tick, use, arms)
+  static constexpr std::size_t kFixedFields = 6;
 
   Usage since(const NodeUsage& before) const {
     return before.incarnation == incarnation ? usage - before.usage : usage;
@@ -91,6 +98,14 @@ struct NodeStanding {
   MYELIN_FIELDS(node, incarnation, failed, slow)
 };
 
+// When half of the nodes or modules had done something, when 90% had, and the last: how long before a moment.
+struct Arrivals {
+  std::int64_t half_us = 0;
+  std::int64_t most_us = 0;
+  std::int64_t last_us = 0;
+  MYELIN_FIELDS(half_us, most_us, last_us)
+};
+
 namespace entry {
 
 // Begins the run, or resumes it, under a new clock.
@@ -103,7 +118,11 @@ struct Prepare {
 struct Start {
   Nanos origin = 0;
   Nanos began = 0;  // when the first tick may begin
-  MYELIN_FIELDS(origin, began)
+  // Before `began`: nodes had the run, and had built their modules.
+  std::optional<Arrivals> opened;
+  std::optional<Arrivals> built;
+  MYELIN_FIELDS(origin, began, opened, built)
+  static constexpr std::size_t kFixedFields = 2;
 };
 
 // Ticks [from, to) of a sensor have these samples and no others. Each late one is for a tick before `to`
@@ -139,8 +158,12 @@ struct Save {
   std::uint64_t computed_once = 0;
   Bytes packed_overruns;         // see protocol/timings.h. Only readers unpack them
   MostlyNarrow spikes_by_block;  // of all that it touches, unless they are few
+  // For each block, how long before the last module the others finished its sampled_tick().
+  std::vector<Arrivals> finishes;
+  Bytes critical_path;  // to the last late tick of each block: packed timings, latest first. Only readers
+                        // unpack it
   MYELIN_FIELDS(from, to, activity, lateness_us, overruns, finished, usage, digests, absent, blames, loops,
-                losses, computed_once, packed_overruns, spikes_by_block)
+                losses, computed_once, packed_overruns, spikes_by_block, finishes, critical_path)
   static constexpr std::size_t kFixedFields = 14;
 };
 

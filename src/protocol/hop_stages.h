@@ -25,7 +25,13 @@ struct HopStages {
   TimeSum holding;      // from when a frame was due until its message left
   TimeSum thread_time;  // for each tick, of all its threads and with what was prepared early
   TimeSum stalled;      // in which no turn was taken though one was due
-  MYELIN_FIELDS(round_trip, waking, computing, holding, thread_time, stalled)
+  // From when the pacer and a copy's last tick would have let it go on, until it had its inputs.
+  TimeSum for_frames;
+  TimeSum for_samples;
+  std::uint64_t late_ticks = 0;  // of all its copies, whether or not their twins were in time
+  MYELIN_FIELDS(round_trip, waking, computing, holding, thread_time, stalled, for_frames, for_samples,
+                late_ticks)
+  static constexpr std::size_t kFixedFields = 6;
 };
 
 }  // namespace myelin

@@ -27,9 +27,10 @@ struct alignas(64) RunningFigures {
   };
 
   TickFigures read(Nanos recent_round_trip) const {
-    TickFigures all{.stages = {round_trip.read(), waking.read(), computing.read(), holding.read(),
-                               thread_time.read(), stalled.read()},
-                    .round_trip = recent_round_trip};
+    TickFigures all{
+        .stages = {round_trip.read(), waking.read(), computing.read(), holding.read(), thread_time.read(),
+                   stalled.read(), for_frames.read(), for_samples.read(), late_ticks},
+        .round_trip = recent_round_trip};
     all.usage.messages = messages;
     all.usage.null_frames = null_frames;
     all.usage.received = received;
@@ -37,7 +38,8 @@ struct alignas(64) RunningFigures {
   }
 
   // As in HopStages.
-  Sum waking, computing, thread_time, holding;
+  Sum waking, computing, thread_time, holding, for_frames, for_samples;
+  std::atomic<std::uint64_t> late_ticks = 0;
   std::atomic<std::uint64_t> messages = 0;
   std::atomic<std::uint64_t> null_frames = 0;
   std::atomic<std::uint64_t> received = 0;

@@ -40,6 +40,13 @@ void Timekeeper::finished(Tick from, Tick to, const Times& times, const RunView&
   context_.figures.waking.add(times.began - times.ready);
   context_.figures.computing.add(now - std::max(times.began, last_end_), ticks);
   context_.figures.thread_time.add(times.thread_time, ticks);
+  if (times.waited_for != kNoFeed && view.running()) {
+    const RunOptions& options = context_.run->options;
+    const Nanos free = std::max(last_end_, view.start_of(options.paced ? from : view.hold) - options.lead);
+    const bool is_link = context_.run->feeds[times.waited_for].kind == Feed::Kind::kLink;
+    if (times.ready > free)
+      (is_link ? context_.figures.for_frames : context_.figures.for_samples).add(times.ready - free);
+  }
 
   if (from < view.end) finished_ = {view.has_clock ? view.clock : 0, now + unseen + view.clock_offset};
   const Pacer pacer(context_.run->options, view);
@@ -47,6 +54,7 @@ void Timekeeper::finished(Tick from, Tick to, const Times& times, const RunView&
   for (Tick tick = from; tick < to; ++tick) {
     const auto slot = static_cast<std::size_t>(tick % kBlockTicks);
     lateness_us_[slot] = pacer.lateness_us(tick, now + unseen);
+    if (lateness_us_[slot] > 0) ++context_.figures.late_ticks;
     // A feed is charged with all that was lost since the tick before, which another copy may have finished.
     const bool came_late = times.takes_over && microseconds(times.ready - last_end_) < lateness_us_[slot] / 2;
     holdups_.waited_for[slot] = tick == from && !came_late ? times.waited_for : kNoFeed;

@@ -2,20 +2,31 @@
 
 #include <immintrin.h>
 #include <linux/futex.h>
+#include <pthread.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <chrono>
 
 namespace myelin::posix {
+namespace {
+
+constexpr unsigned kWakingCountBits = 16;
+
+std::uint64_t waking_at(Nanos time) {
+  return (static_cast<std::uint64_t>(time / kMicrosecond) << kWakingCountBits) - 1;
+}
+
+}  // namespace
 
 ComputeThreads::ComputeThreads(unsigned threads, const std::vector<unsigned>& cores)
     : members_(threads), pinned_(!cores.empty()) {
   for (unsigned id = 0; id < threads; ++id) {
     members_[id].thread = start_thread("compute-" + std::to_string(id), [this, id, cores] {
-      if (!cores.empty()) pin_to(cores[id]);
+      if (!cores.empty() && pin_to(cores[id])) ++held_to_cores_;
       serve(members_[id]);
     });
+    ::pthread_getcpuclockid(members_[id].thread.native_handle(), &members_[id].clock);
   }
 }
 
@@ -33,13 +44,14 @@ void ComputeThreads::stop() {
 
 void ComputeThreads::serve(Member& self) {
   std::unique_ptr<TickWorker> worker;
+  self.awake = -monotonic_now();
   for (std::uint32_t seen = rings_; !stopping_; seen = rings_) {
     for (std::unique_ptr<TickWorker>& next : self.workers.take()) worker = std::move(next);
     if (worker && worker->take()) {
       worker->work();
       worker->finish();
     } else if (!worker || !worker->expects_task() || !spin(seen)) {
-      sleep(seen);
+      sleep(self, seen);
     }
   }
 }
@@ -47,7 +59,10 @@ void ComputeThreads::serve(Member& self) {
 // Not std::atomic::wait, which cannot wake several threads in one call.
 void ComputeThreads::wake(unsigned threads) {
   ++rings_;
-  if (sleepers_ > 0) ::syscall(SYS_futex, &rings_, FUTEX_WAKE_PRIVATE, threads);
+  if (sleepers_ == 0) return;
+  const std::uint64_t call = waking_at(monotonic_now());
+  const std::int64_t woken = ::syscall(SYS_futex, &rings_, FUTEX_WAKE_PRIVATE, threads);
+  if (woken > 0) waking_ -= woken * call;
 }
 
 // A thread with a packet would otherwise wait for the kernel's next timer tick, up to 4 ms, and then get the
@@ -68,10 +83,30 @@ bool ComputeThreads::spin(std::uint32_t rings_seen) const {
   return rings_ != rings_seen;
 }
 
-void ComputeThreads::sleep(std::uint32_t rings_seen) {
+void ComputeThreads::sleep(Member& self, std::uint32_t rings_seen) {
+  self.awake += monotonic_now();
   ++sleepers_;
-  ::syscall(SYS_futex, &rings_, FUTEX_WAIT_PRIVATE, rings_seen, nullptr);
+  const bool slept = ::syscall(SYS_futex, &rings_, FUTEX_WAIT_PRIVATE, rings_seen, nullptr) == 0;
   --sleepers_;
+  const Nanos now = monotonic_now();
+  self.awake -= now;
+  if (!slept) return;
+  waking_ += waking_at(now);
+  ++self.wakings;
+}
+
+void ComputeThreads::add_times(MachineTimes& times) const {
+  for (const Member& member : members_) {
+    times.ran += read_clock(member.clock);
+    const Nanos awake = member.awake;
+    times.awake += awake < 0 ? awake + monotonic_now() : awake;
+    times.wakings += member.wakings;
+  }
+  // Those that have been called and do not run yet count as waking now.
+  const std::uint64_t sum = waking_;
+  const std::uint64_t settled = sum + static_cast<std::int16_t>(sum) * waking_at(monotonic_now());
+  times.waking = static_cast<std::int64_t>(settled) / (1 << kWakingCountBits) * kMicrosecond;
+  times.pinned = pinned();
 }
 
 }  // namespace myelin::posix

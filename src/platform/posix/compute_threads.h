@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/mailbox.h"
+#include "platform/machine_times.h"
 #include "platform/posix/thread.h"
 #include "platform/posix/yield_budget.h"
 #include "platform/tick_host.h"
@@ -23,24 +24,35 @@ class ComputeThreads {
   void offer_core(unsigned thread);
   // Waits for the tasks under way.
   void stop();
+  // These two are for any thread.
+  std::uint32_t pinned() const { return held_to_cores_; }
+  void add_times(MachineTimes& times) const;
 
  private:
   struct Member {
     Mailbox<std::unique_ptr<TickWorker>> workers;
     std::thread thread;
+    clockid_t clock{};  // of its processor time
     alignas(64) YieldBudget yields;
+    // While it sleeps, the time that it has been awake. Otherwise that less the present, which is negative.
+    std::atomic<Nanos> awake = 0;
+    std::atomic<std::int64_t> wakings = 0;
   };
 
   void serve(Member& self);
   // Says whether it was woken meanwhile.
   bool spin(std::uint32_t rings_seen) const;
-  void sleep(std::uint32_t rings_seen);
+  void sleep(Member& self, std::uint32_t rings_seen);
 
   std::deque<Member> members_;
   const bool pinned_;
+  std::atomic<std::uint32_t> held_to_cores_ = 0;
   std::atomic<bool> stopping_ = false;
   alignas(64) std::atomic<std::uint32_t> rings_ = 0;
   std::atomic<unsigned> sleepers_ = 0;
+  // A call cannot know whom it wakes, but the sum of the delays is that of the wakings' times less that of
+  // the calls'. It shares a word with their numbers' difference, so that both are read at once.
+  std::atomic<std::uint64_t> waking_ = 0;
 };
 
 }  // namespace myelin::posix

@@ -1,5 +1,6 @@
 #include "platform/posix/packet_socket.h"
 
+#include <linux/sock_diag.h>
 #include <spdlog/spdlog.h>
 
 #include <asio/ip/v6_only.hpp>
@@ -89,8 +90,11 @@ std::vector<NodeId> PacketSocket::send(PacketBatch& batch) {
     }
     const int sent = ::sendmmsg(descriptor(), headers.data(), count, MSG_DONTWAIT);
     if (sent < 0 && errno == EMSGSIZE) narrowed.push_back(left.front().node);
+    if (sent < 0 && errno != EMSGSIZE) ++unsent_;
     left = left.subspan(std::max(sent, 1));
   }
+  packets_ += batch.packets_.size();
+  bytes_ += batch.bytes_.size();
   batch.packets_.clear();
   batch.bytes_.clear();
   return narrowed;
@@ -100,6 +104,20 @@ void PacketSocket::receive(PacketInbox& inbox) {
   const int count =
       ::recvmmsg(descriptor(), inbox.headers_.data(), PacketInbox::kSlots, MSG_DONTWAIT, nullptr);
   inbox.count_ = std::max(count, 0);
+}
+
+std::uint32_t PacketSocket::overflows() {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> counts{};
+  socklen_t size = sizeof counts;
+  ::getsockopt(descriptor(), SOL_SOCKET, SO_MEMINFO, counts.data(), &size);
+  return counts[SK_MEMINFO_DROPS];
+}
+
+void PacketSocket::add_traffic(MachineUse& use) {
+  use.packets += packets_;
+  use.sent_kb += bytes_ / 1000;
+  use.unsent += unsent_;
+  use.unread += overflows();
 }
 
 }  // namespace myelin::posix

@@ -3,8 +3,10 @@
 #include <sys/socket.h>
 
 #include <asio/ip/udp.hpp>
+#include <atomic>
 #include <memory>
 
+#include "platform/machine_times.h"
 #include "platform/posix/packet.h"
 #include "platform/posix/socket.h"
 
@@ -73,10 +75,16 @@ class PacketSocket {
   std::vector<NodeId> send(PacketBatch& batch);
   // Overwrites `inbox` with what has come, as far as it has room.
   void receive(PacketInbox& inbox);
+  // The packets so far for which the kernel had no room.
+  std::uint32_t overflows();
+  void add_traffic(MachineUse& use);
 
  private:
   asio::io_context unused_{1};  // never run: the node's own would wake for every packet
   asio::basic_datagram_socket<asio::ip::udp, Executor> socket_;
+  alignas(64) std::atomic<std::uint64_t> packets_ = 0;
+  std::atomic<std::uint64_t> bytes_ = 0;
+  std::atomic<std::uint64_t> unsent_ = 0;
 };
 
 }  // namespace myelin::posix

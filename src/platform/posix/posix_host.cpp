@@ -14,6 +14,7 @@
 #include "platform/posix/compute_pool.h"
 #include "platform/posix/descriptor_budget.h"
 #include "platform/posix/disk_watch.h"
+#include "platform/posix/machine_meter.h"
 #include "platform/posix/network.h"
 #include "platform/posix/posix_files.h"
 #include "platform/posix/task_thread.h"
@@ -29,12 +30,6 @@ constexpr Nanos kDiskLookGap = 100 * kMillisecond;
 constexpr int kClientMessages = 64;  // one that floods the node gains little from a long turn
 constexpr std::array kDiskThreadNames = {"disk-inputs", "disk-modules", "disk-archive",
                                          "disk-upkeep"};  // by DiskLane
-
-Nanos read_clock(clockid_t clock) {
-  timespec time{};
-  ::clock_gettime(clock, &time);
-  return time.tv_sec * kSecond + time.tv_nsec;
-}
 
 std::uint64_t fresh_seed() {
   std::random_device device;
@@ -68,6 +63,11 @@ class AsioHost final : public PosixHost {
                                         .receive = std::bind_front(&AsioHost::receive_datagram, this),
                                         .compute = std::bind_front(&AsioHost::submit, this)});
     network_.attach(*ticks_);
+    meter_.emplace([this](MachineTimes& times) { ticks().add_times(times); },
+                   [this](MachineUse& use) {
+                     use.sent_kb += streamed_bytes_ / 1000;
+                     ticks().add_traffic(use);
+                   });
     for (const char* name : kDiskThreadNames) disk_threads_.emplace_back(name);
     disk_threads_[static_cast<std::size_t>(DiskLane::kUpkeep)].submit(give_way);
     disk_threads_[static_cast<std::size_t>(DiskLane::kInputLog)].submit(wake_promptly);
@@ -76,6 +76,8 @@ class AsioHost final : public PosixHost {
   Nanos now() override { return monotonic_now(); }
   std::uint64_t random() override { return random_(); }
   Nanos cpu_used() override { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
+  MachineTimes machine_times() override { return meter_ ? meter_->times() : MachineTimes{}; }
+  MachineUse machine_use() override { return meter_ ? meter_->use() : MachineUse{}; }
   std::int64_t memory_limit() override { return memory_limit_; }
   // Otherwise each thread's arena keeps the most that it ever had: 40 to 160 MB in all, for a large module.
   void expect_large_buffers() override {
@@ -98,6 +100,7 @@ class AsioHost final : public PosixHost {
   }
 
   void send(Peer to, Channel channel, Bytes message) override {
+    streamed_bytes_ += message.size();
     network_.send(to, channel, std::move(message));
   }
   void send_ahead(NodeId to, ByteView message) override { network_.send_ahead(to, message); }
@@ -194,6 +197,7 @@ class AsioHost final : public PosixHost {
 
   void carry(Datagrams::Overflow& overflow) {
     carried_[overflow.peer] += overflow.messages.bytes();
+    streamed_bytes_ += overflow.messages.bytes();
     network_.carry(overflow);
     if (is_client(overflow.peer) && !network_.has_client(overflow.peer)) acknowledge(overflow.peer);
   }
@@ -278,6 +282,7 @@ class AsioHost final : public PosixHost {
 
   // Jobs may refer to the actor, so none outlives run().
   void wind_down() {
+    meter_.reset();
     if (ticks_) {
       ticks_->stop();
       jobs_->stop();
@@ -310,6 +315,7 @@ class AsioHost final : public PosixHost {
   Mailbox<Task> posted_;
   DiskWatch disk_watch_;
   std::atomic<std::size_t> disk_jobs_ = 0;  // waiting or under way
+  std::atomic<std::uint64_t> streamed_bytes_ = 0;
 
   // Last, so that the threads end before anything that they use.
   std::shared_ptr<void> data_lock_;
@@ -318,6 +324,7 @@ class AsioHost final : public PosixHost {
   std::optional<ComputePool> jobs_;
   std::optional<ComputePool> aside_jobs_;
   std::deque<TaskThread> disk_threads_;
+  std::optional<MachineMeter> meter_;
 };
 
 }  // namespace

@@ -23,10 +23,13 @@ std::thread start_thread(std::string name, std::function<void()> body) {
   });
 }
 
-void pin_to(unsigned core) {
+bool pin_to(unsigned core) {
   cpu_set_t one{};
   CPU_SET(core, &one);
-  ::pthread_setaffinity_np(::pthread_self(), sizeof one, &one);
+  const int error = ::pthread_setaffinity_np(::pthread_self(), sizeof one, &one);
+  if (error != 0)
+    spdlog::warn("cannot pin a compute thread to core {}: {}", core, std::generic_category().message(error));
+  return error == 0;
 }
 
 void give_way() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <ctime>
 #include <functional>
 #include <span>
 #include <string>
@@ -16,11 +17,17 @@ inline Nanos monotonic_now() {
   return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
 }
 
+inline Nanos read_clock(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
+
 // If `body` throws, the process logs the cause and exits with status 1.
 std::thread start_thread(std::string name, std::function<void()> body);
 
-// Keeps the calling thread on one core.
-void pin_to(unsigned core);
+// Keeps the calling thread on one core, or logs why it cannot.
+bool pin_to(unsigned core);
 
 // Lowers the calling thread's priority, for the processor and so for the disk.
 void give_way();

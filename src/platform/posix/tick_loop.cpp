@@ -134,10 +134,8 @@ void TickLoop::close_client(Peer client) {
   post([this, client] { clients_.close(client); });
 }
 
-Nanos TickLoop::since_boot() {
-  timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return time.tv_sec * kSecond + time.tv_nsec;
+void TickLoop::add_traffic(MachineUse& use) const {
+  if (socket_) socket_->add_traffic(use);
 }
 
 void TickLoop::drive(std::shared_ptr<TickActor> actor) {

@@ -30,12 +30,16 @@ class TickLoop final : public TickHost {
   void close_client(Peer client);
   std::uint64_t repeated_packets() const { return datagrams_.repeated_packets(); }
 
+  // These two are for any thread.
+  void add_times(MachineTimes& times) const { compute_threads_.add_times(times); }
+  void add_traffic(MachineUse& use) const;
+
   void drive(std::shared_ptr<TickActor> actor) override;
   void post(std::function<void()> task) override { post_by(0, std::move(task)); }
   void post_back(std::function<void()> task) override { node_thread_.post(std::move(task)); }
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override;
   Nanos now() override { return monotonic_now(); }
-  Nanos since_boot() override;
+  Nanos since_boot() override { return read_clock(CLOCK_BOOTTIME); }
   void offer_core(unsigned thread) override { compute_threads_.offer_core(thread); }
   std::optional<unsigned> core() override { return present_core(); }
   bool move_off(std::span<const unsigned> cores) override { return leave_cores(cores); }

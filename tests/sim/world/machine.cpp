@@ -28,6 +28,8 @@ void Machine::start(const std::function<std::unique_ptr<Actor>(Host&)>& make) {
   started_ = timeline_.now();
   ++life_;
   cpu_ = 0;
+  times_ = {};
+  stolen_until_ = started_;
   link_ = {};
   switch_to(this);
   actor_ = make(*this);
@@ -86,7 +88,21 @@ void Machine::switch_to(Machine* machine, bool own_thread) {
 }
 
 Nanos Machine::vary(Nanos mean) {
-  return timeline_.random().between(mean / 2, mean * 3 / 2) * speed.slowdown;
+  const Nanos time = timeline_.random().between(mean / 2, mean * 3 / 2) * speed.slowdown;
+  return static_cast<Nanos>(static_cast<double>(time) / (1 - speed.stolen));
+}
+
+void Machine::count_awake(Nanos time) {
+  times_.awake += time;
+  times_.ran += static_cast<Nanos>(static_cast<double>(time) * (1 - speed.stolen));
+}
+
+MachineTimes Machine::machine_times() {
+  const Nanos passed = timeline_.now() - std::exchange(stolen_until_, timeline_.now());
+  times_.at = now();
+  times_.cores = speed.compute_threads;
+  times_.stolen += static_cast<Nanos>(static_cast<double>(passed * times_.cores) * speed.stolen);
+  return times_;
 }
 
 Nanos Machine::sync_time() {

@@ -25,7 +25,8 @@ struct Speed {
   Nanos sync = 400 * kMicrosecond;
   double long_sync_chance = 0;
   Nanos long_sync = 15 * kMillisecond;
-  int slowdown = 1;  // multiplies them all
+  int slowdown = 1;   // multiplies them all
+  double stolen = 0;  // the share of the machine's time that its host takes, which stretches them too
 };
 
 // A computer that runs one actor at a time. Faults are injected from timeline events, never from inside the
@@ -79,6 +80,7 @@ class Machine final : public Host {
   Nanos now() override { return clock_.now(); }
   std::uint64_t random() override { return timeline_.random().next(); }
   Nanos cpu_used() override { return cpu_; }
+  MachineTimes machine_times() override;
   std::int64_t memory_limit() override { return memory; }
   void send(Peer to, Channel channel, Bytes message) override;
   void send_ahead(NodeId to, ByteView message) override;
@@ -109,6 +111,8 @@ class Machine final : public Host {
   static void switch_to(Machine* machine, bool own_thread = false);
   Nanos vary(Nanos mean);
   Nanos sync_time();
+  // A compute thread has been awake for so long.
+  void count_awake(Nanos time);
   // Not if the process has ended by then, and not while it is paused.
   void later(Nanos delay, std::function<void()> step);
   void take(Input input);
@@ -138,6 +142,8 @@ class Machine final : public Host {
   std::uint64_t life_ = 0;
   Nanos started_ = 0;
   Nanos cpu_ = 0;
+  MachineTimes times_;
+  Nanos stolen_until_ = 0;
   LinkConditions link_;
   Nanos next_turn_ = kNever;
   Nanos unread_for_ = 0;

@@ -68,7 +68,11 @@ void TickLoop::wake(unsigned threads) {
   for (std::size_t thread = 0; thread < threads_.size() && threads > 0; ++thread) {
     if (std::exchange(threads_[thread].awake, true)) continue;
     --threads;
-    machine_.later(0, [this, thread] { look_for_task(thread); });
+    // It waits out the rest of a slice that the host has given to another machine.
+    const auto delay = static_cast<Nanos>(machine_.speed.stolen * kMillisecond / 2);
+    machine_.times_.waking += delay;
+    ++machine_.times_.wakings;
+    machine_.later(delay, [this, thread] { look_for_task(thread); });
   }
 }
 
@@ -82,6 +86,7 @@ void TickLoop::look_for_task(std::size_t thread) {
     spent_ = 0;
     self.busy->work();
     machine_.cpu_ += overhead + spent_;
+    machine_.count_awake(overhead + spent_);
     machine_.later(std::exchange(spent_, 0), [this, &self, thread] {
       self.busy->finish();
       look_for_task(thread);

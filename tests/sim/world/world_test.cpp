@@ -39,6 +39,17 @@ Counter& start(Machine& machine) {
   return static_cast<Counter&>(*machine.actor());
 }
 
+TEST(World, AMachineCountsTheTimeThatItsHostTakes) {
+  World world(1, 1);
+  start(world[0]);
+  world.run_for(kSecond);
+  const MachineTimes calm = world[0].machine_times();
+  world[0].speed.stolen = 0.25;
+  world.run_for(kSecond);
+  EXPECT_EQ(calm.stolen, 0);
+  EXPECT_EQ((world[0].machine_times() - calm).stolen, kSecond * calm.cores / 4);
+}
+
 TEST(World, KeepsOrderThroughResetsAndRepeatsItself) {
   const auto trace_of = [](std::uint64_t seed) {
     World world(seed, 2);
