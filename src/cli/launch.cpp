@@ -50,7 +50,8 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
                  .link_loss = options.machines.link_loss_percent / 100,
                  .lockstep = options.lockstep,
                  .stay = options.stay,
-                 .auto_copies = options.machines.auto_copies};
+                 .auto_copies = options.machines.auto_copies,
+                 .random_moves = options.random_moves};
   const SensorMode live = run.lockstep ? SensorMode::kLockstep : SensorMode::kLive;
   run.sensor_modes.assign(model.sensors.size(), replay ? SensorMode::kReplay : live);
   for (const Sensor& sensor : model.sensors) {

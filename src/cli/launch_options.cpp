@@ -113,6 +113,8 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
                    "How far a module may be ahead of the clock (default: 8)");
   add_number(command, "--seed", options.seed, std::uint64_t{0}, UINT64_MAX, "Replaces the model's seed");
   command.add_flag("--stay", options.stay, "Move modules only when a node fails, and never for their load");
+  add_milliseconds(command, "--random-moves", options.random_moves,
+                   "As a test, move copies to random nodes about so often");
   command.add_flag("--no-reserves", options.no_reserves,
                    "Spare the network a third copy of recent ticks; readers wait longer in a failure");
   command.add_flag("--no-default-snapshots", options.no_default_snapshots,

@@ -42,6 +42,7 @@ struct LaunchOptions {
   bool lockstep = false;
   Nanos lead = RunOptions().lead;
   std::optional<std::uint64_t> seed;  // replaces the model's
+  Nanos random_moves = 0;
   bool no_reserves = false;
   bool no_default_snapshots = false;
   bool stay = false;   // modules move only for failures

@@ -359,6 +359,7 @@ void Coordinator::review() {
   if (entry::Place homes = rehome_from_draining(context_, detector_); !homes.moves.empty())
     return decide(homes);
   Rebalancing rebalancing = controller_->review();
+  if (rebalancing.place.moves.empty()) rebalancing.place = random_moves_.review();
   membership_.hold_back(rebalancing.place);
   for (std::string& reason : rebalancing.reasons) note({ledger_.progress().saved, std::move(reason)});
   if (!rebalancing.place.moves.empty()) decide(std::move(rebalancing.place));

@@ -5,6 +5,7 @@
 #include "control/health/seat_watch.h"
 #include "control/input_log/log_spread.h"
 #include "control/repair/membership.h"
+#include "control/repair/random_moves.h"
 #include "control/reports/bulletin_sender.h"
 #include "control/reports/overrun_tracer.h"
 #include "control/returned_steps.h"
@@ -67,6 +68,7 @@ class Coordinator {
   FailureDetector detector_;
   Membership membership_{context_, detector_, log_};
   std::optional<Controller> controller_{std::in_place, context_, detector_};  // never empty
+  RandomMoves random_moves_{context_, detector_};
   BulletinSender bulletins_;
   OverrunTracer tracer_{*context_.run};
   LogSpread log_spread_;

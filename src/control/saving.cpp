@@ -15,6 +15,8 @@ namespace {
 constexpr std::size_t kMostOverrunBytes = 16 << 10;
 // As in a run that keeps real time.
 constexpr std::size_t kBlocksOfAShortSave = 2;
+// By then a twin that is still computing the block takes the other's anyway.
+constexpr Nanos kTimeForTwin = 3 * kBlockTicks * kTickLength;
 
 const BlockTally* find_tally(const msg::Pair& pair, Tick from, Tick to) {
   const auto found = std::ranges::lower_bound(pair.blocks, from, {}, &BlockTally::from);
@@ -73,12 +75,28 @@ class BlockSaving {
     return true;
   }
 
+  // A holder that stores one copy's blocks may sync them before the other copy has its own.
+  bool awaits_twin(ModuleId module) const {
+    const Nanos finished = copies_.front()->finished;
+    const auto is_same = [&](const BlockSummary* copy) { return copy->finished == finished; };
+    const std::vector<Holder>& holders = context_.placement.holders[module];
+    if (finished == 0 || context_.run_time() > finished + kTimeForTwin ||
+        !std::ranges::all_of(copies_, is_same) || std::ranges::none_of(holders, &Holder::is_guest))
+      return false;
+    return std::ranges::any_of(holders, [&](const Holder& holder) {
+      const CopyStatus* status = detector_.status(module, holder.node);
+      return status != nullptr && status->live && status->base <= save_.from &&
+             !detector_.overdue(holder.node) && std::ranges::count(synced_, holder.node) == 0;
+    });
+  }
+
   bool add_unpaired(ModuleId module) {
     copies_.clear();
     synced_.clear();
     for (const Holder& holder : context_.placement.holders[module]) {
       // The last report of a node that has fallen silent may be of a disk that is gone.
-      const msg::CopyReport* copy = detector_.up(holder.node) ? detector_.copy(module, holder.node) : nullptr;
+      const bool counts = detector_.up(holder.node) && holder.visit != Visit::kParts;
+      const msg::CopyReport* copy = counts ? detector_.copy(module, holder.node) : nullptr;
       const BlockSummary* block = copy != nullptr ? find_block(*copy, save_.from, save_.to) : nullptr;
       if (block == nullptr) {
         save_.absent.push_back({module, holder.node});
@@ -92,7 +110,7 @@ class BlockSaving {
                                          run_.nodes[holder.node].name, save_.from, save_.to - 1)};
       return false;
     }
-    if (!are_enough(synced_)) return false;
+    if (!are_enough(synced_) || awaits_twin(module)) return false;
     add_module(run_.options, module, copies_, tally_);
     save_.digests[module] = copies_.front()->digest;
     return true;

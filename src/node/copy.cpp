@@ -30,8 +30,26 @@ Copy::Copy(RunContext& context, ModuleLog& log, TickPort& port, ModuleId module,
       shipper_(context),
       young_until_(context.running() && context.run->options.paced ? context.now + kYouth : INT64_MIN) {}
 
+Visit Copy::visit() const {
+  const Holder* holder = context_.placement.find(module_, context_.self);
+  return holder != nullptr ? holder->visit : Visit::kNone;
+}
+
+// A fresh checkpoint is of no use to saving until the mark has passed it, which the others must do alone.
+bool Copy::is_lean() const {
+  constexpr Nanos kStall = kSecond;
+  return visit() == Visit::kCalled && !learns_ && context_.running() &&
+         context_.now < confirmation_.rhythm().last_move() + kStall;
+}
+
+bool Copy::starts_too_late() const {
+  return !starts_early_enough(tail(), context_.run->options.first_tick, context_.progress.saved);
+}
+
 CopyFacts::Tail Copy::tail_state() const {
-  return pages_.lost(tail()) ? CopyFacts::Tail::kUnusable : state_of_tail(context_, tail());
+  if (pages_.lost(tail())) return CopyFacts::Tail::kUnusable;
+  if (is_lean() && tail().base() != kMaxTick) return reach_of_tail(context_, tail());
+  return state_of_tail(context_, tail());
 }
 
 bool Copy::young() const { return context_.running() && context_.now < young_until_; }
@@ -58,7 +76,9 @@ CopyFacts Copy::facts() const {
                   .late = late_,
                   .blocks_first = young() && !learns_ &&
                                   (saving_lags_ || (role() == HolderRole::kExtra && !holder->computes)),
-                  .skips_past = skips_past_};
+                  .skips_past = skips_past_,
+                  .lean = is_lean(),
+                  .parts = visit() == Visit::kParts};
   if (computation_) {
     facts.runner = computation_->live() ? CopyFacts::Runner::kLive : CopyFacts::Runner::kReplaying;
     // A late run may leave this copy no time at all, and one checkpoint after another would only fill the
@@ -84,8 +104,8 @@ bool Copy::spent() const {
 
 bool Copy::settled() const {
   if (!all_archived() || !snapshots_.idle() || !pages_.idle()) return false;
-  return !held() || (chunk_store_.idle() && files_lacking() == 0 &&
-                     tail_state() == CopyFacts::Tail::kReachesSaved && confirmation_.finished());
+  return !keeps_record() || (chunk_store_.idle() && files_lacking() == 0 &&
+                             tail_state() == CopyFacts::Tail::kReachesSaved && confirmation_.finished());
 }
 
 const std::string& Copy::error() const {
@@ -172,7 +192,7 @@ void Copy::poll(Tick paced_limit, bool memory_is_short) {
   }
   pages_.poll(tail(), held(), computation_ ? std::optional(computation_->bound_for()) : std::nullopt);
   // Saving waits for none of this. Once the run is over, the archive does it.
-  if (held() && !context_.progress.over() && files_lacking() == 0 && !old_chunks_wait())
+  if (keeps_record() && !context_.progress.over() && files_lacking() == 0 && !old_chunks_wait())
     snapshots_.complete();
   if (computation_) handover_.poll(*computation_);
   if (computation_) computation_->poll(may_grow());
@@ -230,15 +250,28 @@ void Copy::prune() {
   tail().prune(settled, chunk_store_.archived());
 }
 
+// A guest writes a chunk only if the keepers are slow to say that they both have it.
+bool Copy::leaves_chunk_to_keepers() {
+  constexpr Nanos kTimeForKeepers = kSecond;
+  while (!keeps_record() && !all_archived() && chunk_store_.can_store() &&
+         chunk_store_.archived() + kChunkTicks <= kept_) {
+    chunk_store_.restart_at(chunk_store_.archived() + kChunkTicks);
+    chunk_due_since_ = kNever;
+  }
+  chunk_due_since_ = all_archived() ? kNever : std::min(chunk_due_since_, context_.now);
+  return visit() != Visit::kNone && !all_archived() && !disk_lags() &&
+         !context_.reached(chunk_due_since_ + kTimeForKeepers);
+}
+
 void Copy::keep_record() {
-  if (!all_archived() && chunk_store_.can_store()) {
+  if (!leaves_chunk_to_keepers() && !all_archived() && chunk_store_.can_store()) {
     std::vector<BlockPtr> blocks;
     for (Tick tick = 0; tick < kChunkTicks; tick += kBlockTicks)
       blocks.push_back(tail().block_at(chunk_store_.archived() + tick));
     chunk_store_.store(std::move(blocks));
   }
   prune();
-  if (chunk_store_.checked() == chunk_store_.archived() || !held() || old_chunks_wait()) return;
+  if (chunk_store_.checked() == chunk_store_.archived() || !keeps_record() || old_chunks_wait()) return;
   std::vector<NodeId> holders;
   for (const Holder& holder : context_.placement.holders[module_]) holders.push_back(holder.node);
   chunk_store_.poll(holders);
@@ -254,6 +287,10 @@ void Copy::receive(NodeId from, const msg::Fetch& fetch) {
   if (asker == nullptr || !asker->computes || !computation_ || !computation_->live() ||
       handover_.serves(from, *computation_))
     return;
+  if (fetch.lean && fetch.from < tail().start()) {
+    if (shipper_.await_fresh_checkpoint(from, tail())) computation_->ask_for_checkpoint();
+    return;
+  }
   const Tick newest = tail().checkpoints().back()->tick;
   if (fetch.skips ? newest <= fetch.checkpoint && fetch.checkpoint < computation_->tick()
                   : newest + kMostRecomputed < tail().end() && fetch.checkpoint < tail().end())
@@ -303,12 +340,13 @@ void Copy::receive(NodeId from, msg::Shipment& shipment) {
 }
 
 msg::CopyReport Copy::report(std::size_t most_blocks) const {
+  const bool has_base = !pages_.lost(tail()) && !(visit() != Visit::kNone && starts_too_late());
   msg::CopyReport report{{.module = module_,
                           .computed = computation_ ? computation_->tick() : -1,
                           .live = computation_ && computation_->live() &&
                                   tail().end() + kLongestReach >= context_.progress.saved,
                           .waiting_for = computation_ ? computation_->waiting_for() : kNoFeed,
-                          .base = pages_.lost(tail()) ? kMaxTick : tail().base(),
+                          .base = has_base ? tail().base() : kMaxTick,
                           .durable = log_.durable(module_),
                           .gap_from = chunk_store_.checked(),
                           .gap_to = chunk_store_.archived(),

@@ -25,12 +25,16 @@ class Copy {
   void receive(NodeId from, msg::Items& items) { chunk_store_.receive(from, items); }
   void receive(NodeId from, msg::FileCopy& file);
   void fetch_from(NodeId source);
-  // Takes the digests only.
-  void hear(const msg::Source& source) { confirmation_.hear(source); }
+  // Takes all but the node.
+  void hear(const msg::Source& source) {
+    confirmation_.hear(source);
+    kept_ = std::max(kept_, source.kept);
+  }
   void poll(Tick paced_limit, bool memory_is_short = false);
 
   HolderRole role() const { return context_.placement.role(module_, context_.self); }
   bool held() const { return role() != HolderRole::kNone; }
+  Visit visit() const;
   bool stands_in() const {
     return role() == HolderRole::kExtra && context_.placement.reserve(module_) == context_.self;
   }
@@ -70,6 +74,9 @@ class Copy {
  private:
   Tail& tail() const { return log_.tail(module_); }
   bool has_tick(Tick tick) const { return tick >= tail().start() && tick < tail().reach(); }
+  bool keeps_record() const { return held() && visit() == Visit::kNone; }
+  bool is_lean() const;
+  bool starts_too_late() const;
   bool all_archived() const;
   bool may_grow() const;
   // Until its base is whole, it counts the pages of the checkpoint that is to be.
@@ -83,6 +90,7 @@ class Copy {
   void watch_pace(Tick paced_limit);
   std::optional<Tick> worth_skipping() const;
   void prune();
+  bool leaves_chunk_to_keepers();
   void keep_record();
 
   RunContext& context_;
@@ -102,6 +110,8 @@ class Copy {
   TailFetcher fetcher_{context_, module_};
   const Nanos young_until_;
   Nanos given_checkpoint_at_ = INT64_MIN;
+  Tick kept_ = 0;  // as in msg::Source
+  Nanos chunk_due_since_ = kNever;
   // At the last poll.
   bool memory_is_short_ = false;
   bool snapshots_piled_up_ = false;

@@ -24,6 +24,8 @@ struct CopyFacts {
   bool in_reserve = false;
   // A checkpoint past this tick would save it so much work that its twin is to make one.
   std::optional<Tick> skips_past;
+  bool lean = false;   // it is called to compute, and saving does not wait for it
+  bool parts = false;  // it counts for no further tick
 };
 
 enum class CopyState : std::uint8_t {
@@ -63,6 +65,7 @@ enum class FetchAction : std::uint8_t { kNone, kWholeTail, kNextBlocks, kNextBlo
 
 constexpr FetchAction next_fetch(const CopyFacts& copy) {
   const CopyState state = state_of(copy);
+  if (copy.parts) return FetchAction::kNone;
   if (state == CopyState::kStranded) return FetchAction::kWholeTail;
   // A tail is pruned only once it is confirmed, and after a restart only a shipment may be able to do that.
   if (!takes_shipments(state) || (copy.full && !copy.unconfirmed)) return FetchAction::kNone;

@@ -29,6 +29,9 @@ bool outgrows_trickle(const Tail& tail) {
   return tail.bytes() > std::max(tail.end() - tail.start(), 2 * kChunkTicks) * kTrickleBytesPerTick;
 }
 
+// A checkpoint counts only once the saved mark is kLongestReach past it, so a newer one would gain nothing.
+bool is_fresh(const Tail& tail) { return tail.checkpoints().back()->tick + kLongestReach >= tail.end(); }
+
 }  // namespace
 
 void Shipper::receive(NodeId from, const msg::Fetch& fetch) {
@@ -44,6 +47,15 @@ void Shipper::receive(NodeId from, const msg::Fetch& fetch) {
   const bool moved = promoted || fetch.from != before.from || fetch.reach != before.reach;
   if (moved) asker.in_vain_since = kNever;
   if (moved || !under_way) asker.waiting = true;
+}
+
+bool Shipper::await_fresh_checkpoint(NodeId to, const Tail& tail) {
+  constexpr Nanos kTimeToMakeOne = 6 * kBlockTicks * kTickLength;
+  Asker& asker = askers_[to];
+  if (is_fresh(tail) || !asker.waiting || asker.transfer || context_.now - kCrossingTime < asker.fresh_by)
+    return false;
+  asker.fresh_by = context_.now + kTimeToMakeOne;
+  return true;
 }
 
 void Shipper::receive(NodeId from, const msg::StatePiece& receipt) {
@@ -80,6 +92,7 @@ void Shipper::answer(NodeId to, Asker& asker, const Tail& tail, Tick confirmed) 
   if (fetch.in_reserve && outgrows_trickle(tail)) return;
   const bool afresh = fetch.from < tail.start();
   if (afresh && !starts_early_enough(tail, context_.run->options.first_tick, saved)) return;
+  if (afresh && fetch.lean && !is_fresh(tail) && !context_.reached(asker.fresh_by)) return;
   // An asker that computes renews its fetch with each block. Sending the same blocks behind each other would
   // fill the wire, so they wait until it is free.
   const bool repeats =

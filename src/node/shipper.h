@@ -15,6 +15,8 @@ class Shipper {
 
   void receive(NodeId from, const msg::Fetch& fetch);
   void receive(NodeId from, const msg::StatePiece& receipt);
+  // Holds the answer to a lean fetch back for a moment. Returns whether a checkpoint is to be made for it.
+  bool await_fresh_checkpoint(NodeId to, const Tail& tail);
   void poll(const Tail& tail, Tick confirmed);
 
  private:
@@ -43,6 +45,7 @@ class Shipper {
     Nanos sent_blocks_at = 0;
     Nanos in_vain_since = kNever;  // it has been sent blocks, and has not got on
     Nanos small_until = INT64_MIN;
+    Nanos fresh_by = INT64_MIN;
 
     Channel channel() const { return fetch.in_reserve ? Channel::kTrickle : Channel::kBulk; }
     bool held_up() const { return encoding || (transfer && transfer->shipment.afresh); }

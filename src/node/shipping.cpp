@@ -20,12 +20,14 @@ bool starts_early_enough(const Tail& tail, Tick first_tick, Tick saved) {
 std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& fetch, Tick saved,
                                            Tick confirmed, std::size_t full) {
   msg::Shipment shipment{.module = fetch.module, .afresh = fetch.from < tail.start(), .saved = saved};
-  Tick tick = std::max(fetch.from, tail.start());
+  const bool lean = shipment.afresh && fetch.lean;
+  Tick tick =
+      lean ? round_down(tail.checkpoints().back()->tick, kChunkTicks) : std::max(fetch.from, tail.start());
   if (tick >= tail.reach()) return std::nullopt;
 
   // Not just the newest: the asker can prune only behind one that is well under the saved mark.
-  auto next = tail.checkpoints().begin();
   const auto last = tail.checkpoints().end();
+  auto next = lean ? last - 1 : tail.checkpoints().begin();
   std::size_t bytes = 0;
   const auto add_checkpoint = [&] { bytes += shipment.checkpoints.emplace_back(*next++)->state.size(); };
   if (shipment.afresh) add_checkpoint();

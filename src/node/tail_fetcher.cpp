@@ -15,9 +15,13 @@ Tick checkpoints_after(const Tail& tail, WantedCheckpoints wanted) {
 }  // namespace
 
 CopyFacts::Tail state_of_tail(const RunContext& context, const Tail& tail) {
-  const Tick saved = context.progress.saved;
-  if (!starts_early_enough(tail, context.run->options.first_tick, saved)) return CopyFacts::Tail::kUnusable;
-  return tail.reach() < saved ? CopyFacts::Tail::kShortOfSaved : CopyFacts::Tail::kReachesSaved;
+  const bool usable = starts_early_enough(tail, context.run->options.first_tick, context.progress.saved);
+  return usable ? reach_of_tail(context, tail) : CopyFacts::Tail::kUnusable;
+}
+
+CopyFacts::Tail reach_of_tail(const RunContext& context, const Tail& tail) {
+  return tail.reach() < context.progress.saved ? CopyFacts::Tail::kShortOfSaved
+                                               : CopyFacts::Tail::kReachesSaved;
 }
 
 void TailFetcher::fetch_from(NodeId source) {
@@ -36,7 +40,7 @@ void TailFetcher::poll(const Tail& tail, const CopyFacts& copy) {
                 msg::Fetch{module_, whole ? -1 : tail.end(),
                            copy.skips_past.value_or(checkpoints_after(tail, checkpoints_wanted(copy))),
                            action == FetchAction::kNextBlocksIfAhead, whole ? 0 : tail.reach(),
-                           copy.in_reserve, skips_},
+                           copy.in_reserve, skips_, copy.lean},
                 Channel::kBulk);
 }
 

@@ -6,6 +6,8 @@
 namespace myelin {
 
 CopyFacts::Tail state_of_tail(const RunContext& context, const Tail& tail);
+// The same, wherever it starts.
+CopyFacts::Tail reach_of_tail(const RunContext& context, const Tail& tail);
 
 // Asks another holder's Shipper for what a copy lacks: as soon as the tail has grown, or else after a wait.
 class TailFetcher {

@@ -13,7 +13,8 @@ namespace {
 std::vector<ModuleId> modules_to_keep_built(const RunContext& context) {
   const Blueprint& run = *context.run;
   const auto computes_here = [&](const std::vector<Holder>& holders) {
-    return std::ranges::count(holders, Holder{context.self, true}) > 0;
+    const auto own = std::ranges::find(holders, context.self, &Holder::node);
+    return own != holders.end() && own->computes && !own->helps;
   };
   if (run.options.stay || context.progress.over() ||
       std::ranges::any_of(context.placement.holders, computes_here))

@@ -22,7 +22,11 @@ bool is_block_start(const Setup& setup, Tick tick) {
 
 void check_holders(const Setup& setup, const std::vector<Holder>& holders) {
   MYELIN_WELL_FORMED(holders.size() >= 2);
-  for (const Holder& holder : holders) MYELIN_WELL_FORMED(is_node(setup, holder.node));
+  MYELIN_WELL_FORMED(!holders[0].is_guest() && !holders[1].is_guest());
+  for (const Holder& holder : holders) {
+    MYELIN_WELL_FORMED(is_node(setup, holder.node) && holder.visit <= Visit::kParts && holder.slot < 2 &&
+                       is_tick(holder.parted_at));
+  }
 }
 
 void check_homes(const Setup& setup, const Homes& homes) {
@@ -223,7 +227,7 @@ void check(const Blueprint& run, const msg::Notice& notice) {
   MYELIN_WELL_FORMED(notice.digests.size() == notice.modules.size());
   for (const msg::Source& source : notice.sources) {
     MYELIN_WELL_FORMED(source.node == kNoNode || is_node(run, source.node));
-    MYELIN_WELL_FORMED(is_tick(source.newest.tick) && is_tick(source.compared.tick));
+    MYELIN_WELL_FORMED(is_tick(source.newest.tick) && is_tick(source.compared.tick) && is_tick(source.kept));
   }
 }
 

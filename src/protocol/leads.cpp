@@ -16,6 +16,10 @@ std::vector<ModuleId> heaviest_first(const std::vector<double>& work) {
   return order;
 }
 
+Homes computers(const Placement& placement, ModuleId module) {
+  return {placement.computer(module, 0), placement.computer(module, 1)};
+}
+
 // By module: the first of those that share its holders and its short loops. No such group has over half of
 // a holder's work.
 std::vector<ModuleId> loop_groups(const Setup& setup, const Placement& placement,
@@ -26,12 +30,12 @@ std::vector<ModuleId> loop_groups(const Setup& setup, const Placement& placement
   std::vector<ModuleId> groups(work.size());
   std::iota(groups.begin(), groups.end(), 0);
   std::map<NodeId, double> held;
-  for (const ModuleId module : groups) held[placement.holders[module][0].node] += work[module];
+  for (const ModuleId module : groups) held[placement.computer(module, 0)] += work[module];
   for (const Link& link : links) {
     const auto [first, other] = std::minmax({groups[link.source], groups[link.target]});
     if (link.reach_back == 0 || link.reach + link.reach_back > kShortLoop || first == other ||
-        placement.staying(first) != placement.staying(other) ||
-        work[first] + work[other] > kAboutHalf * held[placement.holders[first][0].node])
+        computers(placement, first) != computers(placement, other) ||
+        work[first] + work[other] > kAboutHalf * held[placement.computer(first, 0)])
       continue;
     work[first] += work[other];
     std::ranges::replace(groups, other, first);
@@ -55,13 +59,13 @@ Shares share_groups(const Setup& setup, const Placement& placement, const std::v
   Shares shares{std::vector<NodeId>(groups.size())};
   std::map<NodeId, double> led;
   for (const ModuleId group : heaviest_first(work)) {
-    const auto load_with_it = [&](const Holder& holder) {
-      return std::pair(!holder.computes, (led[holder.node] + work[group]) / power_of(holder.node));
+    const auto load_with_it = [&](NodeId node) {
+      return std::pair(!placement.find(group, node)->computes, (led[node] + work[group]) / power_of(node));
     };
-    const Holder leader = std::ranges::min(std::span(placement.holders[group]).first(2), {}, load_with_it);
-    shares.leaders[group] = leader.node;
+    const NodeId leader = std::ranges::min(computers(placement, group), {}, load_with_it);
+    shares.leaders[group] = leader;
     shares.most_load = std::max(shares.most_load, load_with_it(leader).second);
-    led[leader.node] += work[group];
+    led[leader] += work[group];
   }
   for (ModuleId module = 0; const ModuleId group : groups) shares.leaders[module++] = shares.leaders[group];
   return shares;

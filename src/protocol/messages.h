@@ -205,7 +205,8 @@ struct Fetch {
   Tick reach = 0;           // of the asker's stub, if it has one
   bool in_reserve = false;  // the answer may trickle
   bool skips = false;       // a twin that is past `checkpoint`, and has no later one, is to make one
-  MYELIN_FIELDS(module, from, checkpoint, only_if_ahead, reach, in_reserve, skips)
+  bool lean = false;        // if it starts afresh, a fresh checkpoint will do in place of the twin's base
+  MYELIN_FIELDS(module, from, checkpoint, only_if_ahead, reach, in_reserve, skips, lean)
 };
 
 struct Shipment {
@@ -310,7 +311,8 @@ struct Source {
   NodeId node = kNoNode;
   SavedDigest newest;
   SavedDigest compared;  // the last for which the receiver's copy was compared
-  MYELIN_FIELDS(module, node, newest, compared)
+  Tick kept = 0;         // for a guest: both keepers have every chunk before it
+  MYELIN_FIELDS(module, node, newest, compared, kept)
 };
 
 // The part of a bulletin that is for one node.

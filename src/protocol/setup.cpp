@@ -23,7 +23,7 @@ void check_options(const RunOptions& options, std::size_t sensors) {
   MYELIN_WELL_FORMED(options.end >= options.first_tick && options.end <= kMaxTick);
   MYELIN_WELL_FORMED(options.copies == 1 || options.copies == 2);
   MYELIN_WELL_FORMED(options.fan_out >= 1 && !(options.lockstep && options.paced));
-  for (const Nanos time : {options.lead, options.link_delay, options.link_jitter})
+  for (const Nanos time : {options.lead, options.link_delay, options.link_jitter, options.random_moves})
     MYELIN_WELL_FORMED(time >= 0 && time <= kMaxOptionTime);
   MYELIN_WELL_FORMED(options.link_loss >= 0 && options.link_loss <= kMaxLinkLoss);
   MYELIN_WELL_FORMED(std::ranges::is_sorted(options.snapshots));

@@ -57,9 +57,11 @@ struct RunOptions {
   bool exact_end = false;
   bool auto_copies = false;             // of two copies, the second only stores while its machine is full
   std::vector<Tick> unasked_snapshots;  // those of `snapshots` that the run keeps by default
+  Nanos random_moves = 0;               // if not 0, copies move to random nodes about so often, as a test
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
                 link_loss, lockstep, stay, snapshots, forked_at, unused, origin, page_bytes, sweep_step,
-                reserves, exact_end, auto_copies, unasked_snapshots)
+                reserves, exact_end, auto_copies, unasked_snapshots, random_moves)
+  static constexpr std::size_t kFixedFields = 22;
 };
 
 inline bool is_asked_snapshot(const RunOptions& options, Tick tick) {

@@ -6,6 +6,22 @@
 
 namespace myelin {
 
+const Holder* find_guest(std::span<const Holder> holders, std::size_t slot, Visit visit) {
+  const auto found = std::ranges::find_if(
+      holders, [&](const Holder& holder) { return holder.visit == visit && holder.slot == slot; });
+  return found == holders.end() ? nullptr : &*found;
+}
+
+NodeId computer(std::span<const Holder> holders, std::size_t slot) {
+  if (const Holder* relieved = find_guest(holders, slot, Visit::kRelieved)) return relieved->node;
+  return holders[slot].computes ? holders[slot].node : bound_for(holders, slot);
+}
+
+NodeId bound_for(std::span<const Holder> holders, std::size_t slot) {
+  const Holder* called = find_guest(holders, slot, Visit::kCalled);
+  return (called != nullptr ? *called : holders[slot]).node;
+}
+
 const Holder* Placement::find(ModuleId module, NodeId node) const {
   const auto found = std::ranges::find(holders[module], node, &Holder::node);
   return found == holders[module].end() ? nullptr : &*found;

@@ -137,22 +137,41 @@ inline Tick saving_end(const RunOptions& options, const Progress& progress) {
   return options.lockstep ? progress.savable() : progress.end;
 }
 
+// A guest is an extra holder that keeps no record. See control/repair/lodging.h.
+enum class Visit : std::uint8_t {
+  kNone,
+  kCalled,    // it computes a keeper's copy, or is about to
+  kRelieved,  // it computes that until the next node has drawn level
+  kStores,
+  kParts,  // it counts for no further tick, and waits for the keepers to have the earlier ones
+};
+
 struct Holder {
   NodeId node = 0;
   bool computes = false;
   bool helps = false;        // it is an extra that computes while the run is late
   bool stores_only = false;  // it is one of the two that stay, and would compute if its node had room
-  MYELIN_FIELDS(node, computes, helps, stores_only)
+  Visit visit = Visit::kNone;
+  std::uint8_t slot = 0;  // of the keeper that a guest computes for
+  Tick parted_at = 0;     // the saved mark when it began to part
+  MYELIN_FIELDS(node, computes, helps, stores_only, visit, slot, parted_at)
   static constexpr std::size_t kFixedFields = 2;
+  bool is_guest() const { return visit != Visit::kNone; }
   bool operator==(const Holder&) const = default;
 };
+
+// Among one module's holders, or null.
+const Holder* find_guest(std::span<const Holder> holders, std::size_t slot, Visit visit);
+// The node that computes that slot's copy now, and the one that is to. They differ during a move.
+NodeId computer(std::span<const Holder> holders, std::size_t slot);
+NodeId bound_for(std::span<const Holder> holders, std::size_t slot);
 
 // What a node is to a module.
 enum class HolderRole : std::uint8_t {
   kNone,
   kPrimary,    // with one computing copy, the one that computes
   kSecondary,  // the primary's twin
-  kExtra,      // it is down, handing over, taking over, or standing in for a silent one
+  kExtra,      // it is a guest, down, handing over, taking over, or standing in for a silent one
 };
 
 constexpr bool stays(HolderRole role) {
@@ -175,7 +194,11 @@ struct Placement {
   const Homes& homes(const Plan& plan, ModuleId module) const;
   const Holder* find(ModuleId module, NodeId node) const;
   HolderRole role(ModuleId module, NodeId node) const;
-  // The primary and the secondary.
+  NodeId computer(ModuleId module, std::size_t slot) const { return myelin::computer(holders[module], slot); }
+  NodeId bound_for(ModuleId module, std::size_t slot) const {
+    return myelin::bound_for(holders[module], slot);
+  }
+  // The primary and the secondary, which keep the record.
   Homes staying(ModuleId module) const { return {holders[module][0].node, holders[module][1].node}; }
   std::span<const Holder> extras(ModuleId module) const { return std::span(holders[module]).subspan(2); }
   NodeId reserve(ModuleId module) const;  // or kNoNode

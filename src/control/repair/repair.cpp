@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "control/balancing/outlook.h"
+#include "control/repair/lodging.h"
 #include "control/repair/memory_budget.h"
 
 namespace myelin {
@@ -29,9 +30,10 @@ class PlacementRepair {
       for (const Holder& holder : holders)
         load_[holder.node] += work(module, holder.computes && !holder.helps);
       for (const std::size_t slot : {0, 1}) {
-        const CopyStatus* twin = detector.status(module, holders[1 - slot].node);
-        if (computes(1) && (twin == nullptr || !twin->live || failed(holders[1 - slot].node)))
-          alone_[holders[slot].node] = true;
+        const NodeId other = computer(holders, 1 - slot);
+        const CopyStatus* twin = detector.status(module, other);
+        if (computes(1) && (twin == nullptr || !twin->live || failed(other)))
+          alone_[computer(holders, slot)] = true;
       }
     }
   }
@@ -44,6 +46,7 @@ class PlacementRepair {
         context_.progress.saved == run_.options.first_tick ||
         std::ranges::any_of(nodes_, [&](NodeId node) { return detector_.has_saved_state(module, node); });
     if (!has_source) return context_.placement.holders[module];
+    std::erase_if(nodes_, [&](NodeId node) { return visit_of(node) == Visit::kParts; });
 
     // The standby has the state already, so it computes.
     if (run_.options.copies == 1 && failed(nodes_[0]) && detector_.healthy(nodes_[1]) &&
@@ -65,7 +68,7 @@ class PlacementRepair {
     if (standby_should_compute() && ready({nodes_[1], true}, 0)) std::swap(nodes_[0], nodes_[1]);
     std::vector<Holder> returning;
     const auto hand_over = [&](std::size_t slot, NodeId node) {
-      const Holder next{node, computes(slot)};
+      const Holder next{node, computes(slot) && (!is_away(slot) || visit_of(node) != Visit::kNone)};
       ready(next, slot) ? fill(slot, node) : returning.push_back(next);
     };
     for (const std::size_t slot : {0, 1}) {
@@ -77,7 +80,14 @@ class PlacementRepair {
       if (const NodeId next = holder_in_another_zone(slot); next != kNoNode) hand_over(slot, next);
     }
 
-    std::vector<Holder> holders{holder_in(0), holder_in(1)};
+    nodes_.erase(std::remove_if(nodes_.begin() + 2, nodes_.end(), [&](NodeId node) { return visits(node); }),
+                 nodes_.end());
+    std::vector<NodeId> taken = nodes_;
+    for (const Holder& next : returning) taken.push_back(next.node);
+    const GuestReview guests(context_, detector_, module, taken);
+    std::vector<Holder> holders;
+    for (const std::size_t slot : {0, 1})
+      holders.push_back(guests.has_copy(slot) ? Holder{nodes_[slot]} : holder_in(slot));
     // With no allowance: one of the two may be dead already, and not yet missed.
     const bool redundant = complete(holders[0], 0) && complete(holders[1], 0);
     // Both compute until it has caught up, so that the run does not wait.
@@ -99,6 +109,7 @@ class PlacementRepair {
       if ((!redundant || for_its_zone) && std::ranges::count(holders, node, &Holder::node) == 0)
         holders.push_back({node});
     }
+    guests.add_to(holders);
     add_second_zone(holders);
     return holders;
   }
@@ -109,6 +120,15 @@ class PlacementRepair {
   }
   bool computes(std::size_t slot) const { return slot < run_.options.copies; }
   bool failed(NodeId node) const { return !detector_.trouble(node).empty(); }
+  Visit visit_of(NodeId node) const {
+    const Holder* holder = context_.placement.find(module_, node);
+    return holder != nullptr ? holder->visit : Visit::kNone;
+  }
+  bool visits(NodeId node) const { return visit_of(node) != Visit::kNone && visit_of(node) != Visit::kParts; }
+  bool is_away(std::size_t slot) const {
+    const std::vector<Holder>& holders = context_.placement.holders[module_];
+    return !holders[slot].computes && bound_for(holders, slot) != holders[slot].node;
+  }
   // A slow copy is of more use than none until its successor has caught up.
   bool must_go(std::size_t slot) const {
     const NodeId next = destination(context_, detector_, module_, slot);
@@ -197,10 +217,11 @@ class PlacementRepair {
       const bool is_small = !has_memory(node);
       const Holder* holder = context_.placement.find(module_, node);
       const bool helps = holder != nullptr && holder->helps;
+      const bool is_guest = visits(node) && holder->computes;
       // The nodes of a lost zone time out one after another, so one that is missed may be the next.
       return std::tuple(computes(slot) && is_small, detector_.missed(node), !apart(node, slot),
-                        !holds || helps, is_small, load > 1, alone_[node] || detector_.ever_slow(node),
-                        load > kFullLoad, !helps, is_member,
+                        is_guest ? (holder->slot == slot ? -1 : 1) : 0, !holds || helps, is_small, load > 1,
+                        alone_[node] || detector_.ever_slow(node), load > kFullLoad, !helps, is_member,
                         strain_with_module(node, slot) * (is_reserve ? kHeadStart : 1));
     };
     NodeId best = kNoNode;
@@ -274,7 +295,8 @@ class PlacementRepair {
     for (const Holder& holder : holders) {
       // A third holder that is being drained needs an heir as much as one that has failed.
       const bool leaves = &holder > &holders[1] && context_.progress.is_draining(holder.node);
-      if (detector_.can_store(holder.node) && !leaves) storing.push_back(holder.node);
+      if (detector_.can_store(holder.node) && !leaves && holder.visit != Visit::kParts)
+        storing.push_back(holder.node);
     }
     if (run_.domains.spread(storing) || !run_.domains.on_two_machines(storing)) return;
     const std::vector<NodeId> candidates = detector_.storing_apart_from(storing[0]);
@@ -284,6 +306,7 @@ class PlacementRepair {
                         load_[node] / run_.nodes[node].threads);
     });
     load_[best] += work(module_, false);
+    std::erase_if(holders, [&](const Holder& guest) { return guest.node == best; });
     holders.push_back({best});
   }
 
@@ -337,7 +360,8 @@ NodeId destination(const RunContext& context, const FailureDetector& detector, M
   if (!detector.only_trails(holders[slot].node) || detector.only_trails(holders[1 - slot].node))
     return homes[slot];
   for (const Holder& third : context.placement.extras(module)) {
-    if (third.computes && !third.helps && std::ranges::count(homes, third.node) == 0) return third.node;
+    if (third.computes && !third.helps && !third.is_guest() && std::ranges::count(homes, third.node) == 0)
+      return third.node;
   }
   return homes[slot];
 }
@@ -355,9 +379,21 @@ NodeId best_source(const RunContext& context, const FailureDetector& detector, M
   // But a late run cannot wait for that.
   NodeId leaving = kNoNode;
   for (const std::size_t slot : {0, 1}) {
-    const bool twin_is_late = detector.lag(module, context.placement.staying(module)[1 - slot]) > kBlockTicks;
-    if (!twin_is_late && destination(context, detector, module, slot) == node)
-      leaving = context.placement.staying(module)[slot];
+    const std::vector<Holder>& holders = context.placement.holders[module];
+    const auto is_late = [&](std::size_t one) {
+      return detector.lag(module, computer(holders, one)) > kBlockTicks;
+    };
+    if (computer(holders, slot) != bound_for(holders, slot) && bound_for(holders, slot) == node) {
+      // Its state is of use only if it is recent.
+      if (!is_late(slot) ||
+          detector.lag(module, computer(holders, slot)) <= detector.lag(module, computer(holders, 1 - slot)))
+        leaving = computer(holders, slot);
+    } else if (holders[slot].node == node && computer(holders, slot) != node) {
+      // A keeper stays with its guest, since each change of source has blocks sent twice.
+      if (!is_late(slot)) leaving = computer(holders, slot);
+    } else if (!is_late(1 - slot) && destination(context, detector, module, slot) == node) {
+      leaving = holders[slot].node;
+    }
   }
   std::tuple<bool, bool, bool, bool, bool, bool, Tick, Tick> best_merit;
   for (const Holder& holder : context.placement.holders[module]) {

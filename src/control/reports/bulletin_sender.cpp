@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/repair/lodging.h"
 #include "control/repair/repair.h"
 
 namespace myelin {
@@ -89,6 +90,8 @@ msg::Notice BulletinSender::notice_for(NodeId node) const {
     for (const ModuleId module : held_[node]) {
       msg::Source& source = notice.sources.emplace_back(ledger_.digests_for(module, node));
       source.node = best_source(context_, detector_, module, node);
+      if (context_.placement.role(module, node) == HolderRole::kExtra)
+        source.kept = kept_until(context_, detector_, module);
     }
   }
   if (!detector_.up(node)) return notice;

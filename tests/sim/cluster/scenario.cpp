@@ -98,6 +98,13 @@ void add_zones(std::uint64_t seed, Random& random, Setup& setup) {
                               setup.options.copies);
 }
 
+// Guests differ from other holders only once there are chunks.
+void add_random_moves(std::uint64_t seed, RunOptions& options) {
+  Random random(seed ^ 0x3074e5U);
+  options.random_moves = random.one_of({30, 150, 500, 1000}) * kMillisecond;
+  options.end += random.one_of({1, 4, 5, 9, 13}) * 1000;
+}
+
 void crowd_two_nodes(Random& random, Setup& setup) {
   for (NodeId node = setup.nodes.size(); node < 5; ++node) {
     const std::string name = fmt::format("n{}", node);
@@ -174,6 +181,7 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
     setup.options.auto_copies = true;
     std::ranges::fill(setup.plan.work, 1);
   }
+  if (seed / 10'000'000 == 2 && mode == Mode::kStorm) add_random_moves(seed, setup.options);
   scenario.setup = std::make_shared<const Setup>(std::move(setup));
 
   if (is_timed(mode)) {

@@ -1,0 +1,154 @@
+#include "control/repair/lodging.h"
+
+#include <algorithm>
+
+#include "protocol/list_file.h"
+
+namespace myelin {
+namespace {
+
+Holder storing_guest(NodeId node) { return {.node = node, .visit = Visit::kStores}; }
+
+}  // namespace
+
+bool can_lodge(const RunContext& context, ModuleId module, std::size_t slot) {
+  const Blueprint& run = *context.run;
+  const std::vector<Holder>& holders = context.placement.holders[module];
+  return context.running() && !run.options.stay && run.model.module_of(module).nodes.empty() &&
+         slot < run.options.copies && context.placement.find(module, computer(holders, slot))->computes;
+}
+
+bool is_light(const Blueprint& run, ModuleId module) {
+  return !learns(run, module) && list_pieces(run, module) == 0;
+}
+
+bool can_lodge_on(const RunContext& context, const FailureDetector& detector, std::span<const Holder> holders,
+                  std::size_t slot, NodeId node) {
+  if (!detector.sound(node) || context.progress.is_draining(node)) return false;
+  if (node == holders[slot].node) return true;
+  const auto own = std::ranges::find(holders, node, &Holder::node);
+  if (own != holders.end() && (!own->is_guest() || (own->computes && own->slot != slot))) return false;
+  const FailureDomains& domains = context.run->domains;
+  const auto suits = [&](NodeId twin) {
+    return domains.apart(node, twin) ||
+           (!domains.same_machine(node, twin) && !domains.apart(computer(holders, slot), twin));
+  };
+  return suits(computer(holders, 1 - slot)) && suits(bound_for(holders, 1 - slot));
+}
+
+void lodge(std::vector<Holder>& holders, std::size_t slot, NodeId node) {
+  const NodeId present = computer(holders, slot);
+  for (Holder& guest : holders) {
+    if (!guest.is_guest() || !guest.computes || guest.slot != slot) continue;
+    guest.visit = Visit::kRelieved;
+    if (guest.node != present) guest = storing_guest(guest.node);
+  }
+  Holder& keeper = holders[slot];
+  keeper.computes = keeper.node == node || keeper.node == present;
+  if (keeper.node == node) return;
+  const auto own = std::ranges::find(holders, node, &Holder::node);
+  (own != holders.end() ? *own : holders.emplace_back()) = {
+      .node = node, .computes = true, .visit = Visit::kCalled, .slot = static_cast<std::uint8_t>(slot)};
+}
+
+Tick kept_until(const RunContext& context, const FailureDetector& detector, ModuleId module) {
+  const Homes keepers = context.placement.staying(module);
+  Tick kept = context.run->domains.spread(keepers) ? kMaxTick : 0;
+  for (const NodeId keeper : keepers) {
+    const CopyStatus* status = detector.can_store(keeper) ? detector.status(module, keeper) : nullptr;
+    kept = std::clamp<Tick>(status != nullptr ? status->gap_from : 0, 0, kept);
+  }
+  return kept;
+}
+
+GuestReview::GuestReview(const RunContext& context, const FailureDetector& detector, ModuleId module,
+                         std::span<const NodeId> others)
+    : context_(context), detector_(detector), module_(module) {
+  for (const Holder& guest : context.placement.extras(module)) {
+    if (!guest.is_guest() || std::ranges::count(others, guest.node) > 0) continue;
+    const bool stops = guest.computes && (!detector.trouble(guest.node).empty() || context.progress.over());
+    guests_.push_back(stops ? storing_guest(guest.node) : guest);
+  }
+  for (const std::size_t slot : {0, 1}) review(slot);
+  const bool keepers_store = stores_in_time(others[0]) && stores_in_time(others[1]);
+  for (Holder& guest : guests_) {
+    // Saves and placements are decided one at a time, so it has vouched for no later tick.
+    if (guest.visit == Visit::kStores && (keepers_store || !detector.trouble(guest.node).empty()))
+      guest = {.node = guest.node, .visit = Visit::kParts, .parted_at = context.progress.saved};
+  }
+}
+
+Holder* GuestReview::find(std::size_t slot, Visit visit) {
+  const Holder* found = find_guest(guests_, slot, visit);
+  return found != nullptr ? &guests_[found - guests_.data()] : nullptr;
+}
+
+void GuestReview::review(std::size_t slot) {
+  const Holder& keeper = context_.placement.holders[module_][slot];
+  Holder* called = find(slot, Visit::kCalled);
+  Holder* relieved = find(slot, Visit::kRelieved);
+  const auto must_leave = [&](const Holder& guest) {
+    return !context_.running() || context_.progress.is_draining(guest.node);
+  };
+  if (called != nullptr && must_leave(*called)) {
+    called->visit = Visit::kRelieved;
+    if (relieved != nullptr || keeper.computes) *called = storing_guest(called->node);
+    return;
+  }
+  // The node that was to follow it is gone.
+  if (called == nullptr && relieved != nullptr && !keeper.computes && !must_leave(*relieved)) {
+    relieved->visit = Visit::kCalled;
+    std::swap(called, relieved);
+  }
+  const bool comes_home = called == nullptr && keeper.computes;
+  if (relieved != nullptr && (called != nullptr || comes_home) &&
+      is_level(comes_home ? keeper.node : called->node, relieved->node))
+    *relieved = storing_guest(relieved->node);
+  has_copy_[slot] = called != nullptr && (!keeper.computes || is_level(called->node, keeper.node));
+}
+
+// It could go on alone: it counts for saving, and is well ahead of the clock or no later than the other.
+bool GuestReview::is_level(NodeId next, NodeId present) const {
+  const CopyStatus* status = detector_.status(module_, next);
+  if (status == nullptr || !status->live || status->base > context_.progress.saved ||
+      status->lists_lacking > 0 || detector_.overdue(next))
+    return false;
+  const Tick early = -context_.run->options.lead / kTickLength / 2;
+  return detector_.lag(module_, next) <= std::max(detector_.lag(module_, present).value_or(kMaxTick), early);
+}
+
+bool GuestReview::stores_in_time(NodeId keeper) const {
+  const CopyStatus* status = detector_.sound(keeper) ? detector_.status(module_, keeper) : nullptr;
+  return status != nullptr && status->base <= std::min(context_.progress.saved, status->durable) &&
+         status->lists_lacking == 0 && status->durable + 4 * kBlockTicks >= context_.progress.saved;
+}
+
+// Whole chunks must be written: a holder that restarts may be unable to confirm them, and then drops them.
+bool GuestReview::has_ticks_before(NodeId node, Tick tick) const {
+  if (!stores_in_time(node) || detector_.overdue(node)) return false;
+  const CopyStatus& status = *detector_.status(module_, node);
+  return status.gap_from >= tick || (status.gap_from >= status.gap_to && status.durable >= tick &&
+                                     status.gap_from >= round_down(tick, kChunkTicks));
+}
+
+bool GuestReview::may_go(const Holder& guest, std::span<const Holder> holders) const {
+  const auto has_all = [&](const Holder& holder) {
+    return !holder.is_guest() && has_ticks_before(holder.node, guest.parted_at);
+  };
+  if (guest.visit != Visit::kParts || !std::ranges::all_of(holders.first(2), has_all)) return false;
+  std::vector<NodeId> having;
+  for (const Holder& holder : holders) {
+    if (has_all(holder)) having.push_back(holder.node);
+  }
+  const FailureDomains& domains = context_.run->domains;
+  return domains.spread(having) || !domains.apart(guest.node, having[0]);
+}
+
+void GuestReview::add_to(std::vector<Holder>& holders) const {
+  for (const Holder& guest : guests_) {
+    if (std::ranges::count(holders, guest.node, &Holder::node) == 0 && !may_go(guest, holders))
+      holders.push_back(guest);
+  }
+}
+
+}  // namespace myelin
