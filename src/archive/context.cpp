@@ -18,6 +18,7 @@ class MeteredFiles final : public Files {
     return counted(files_.read_part(path, offset, size));
   }
   void evict(const std::string& path) override { files_.evict(path); }
+  std::int64_t free_bytes() override { return files_.free_bytes(); }
   std::int64_t size(const std::string& path) override { return files_.size(path); }
   void append(const std::string& path, ByteView bytes) override { touch(bytes.size()).append(path, bytes); }
   void sync(const std::string& path) override { touch(0).sync(path); }

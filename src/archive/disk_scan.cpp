@@ -69,6 +69,8 @@ class DiskScan {
     found_.module_log_bytes = files.size_of_folder(layout::module_log(run));
     found_.bytes += found_.module_log_bytes + files.size_of_folder(layout::input_log(run)) +
                     files.size(layout::setup(run)) + files.size(layout::outcome(run));
+    const std::int64_t free = files.free_bytes();
+    found_.full = free >= 0 && free <= found_.module_log_bytes;
     if (depth != Depth::kNames) read_logs(read_run_on_disk(files, run));
   }
 

@@ -102,6 +102,7 @@ struct Inventory {
   bool input_log_unread = false;
   bool module_log_damaged = false;
   bool input_log_damaged = false;
+  bool full = false;  // the disk has no room for another module log
   // The rest is the run as this disk knows it, and needs the setup.
   ReplicaState replica{ReplicaState::Log::kNone};
   std::int64_t entries = -1;
@@ -115,8 +116,8 @@ struct Inventory {
   std::vector<std::uint32_t> list_pieces;  // by module
   RunLabel label;
   MYELIN_FIELDS(bytes, module_log_bytes, setup, outcome, holdings, damaged, unread, problems, unread_segments,
-                input_log_unread, module_log_damaged, input_log_damaged, replica, entries, over, first_tick,
-                saved, nodes, holders, members, modules, list_pieces, label)
+                input_log_unread, module_log_damaged, input_log_damaged, full, replica, entries, over,
+                first_tick, saved, nodes, holders, members, modules, list_pieces, label)
 
   const Holding& holding(StreamId stream) const;
   bool holds(const RepairUnit& unit) const;

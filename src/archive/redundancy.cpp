@@ -191,6 +191,11 @@ class Assessor {
       if (unit.kind == Kind::kTails) copy_pages(target, source->inventory.holding(unit.stream), known);
       if (unit.kind != Kind::kSetup) order(target, source, unit);
     };
+    // A substitute would fill up as the disk did whose place it has taken.
+    const auto is_full = [](const Disk* disk) { return disk->inventory.full; };
+    if (unit.kind == Kind::kChunk && std::ranges::any_of(having, is_full) &&
+        domains_.spread(numbers_of(having)))
+      wanting.erase(wanting.begin(), wanting.begin() + std::ssize(homes));
     for (const Disk* disk : wanting) add(disk);
     if (const std::vector<NodeId> nodes = numbers_of(having); !domains_.spread(nodes)) {
       const Disk* other = substitute(unit.stream, having);

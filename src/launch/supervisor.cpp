@@ -515,6 +515,7 @@ void Supervisor::report() {
   const Nanos now = monotonic_now();
   Tick tick = 0;
   std::vector<std::string> given_up;
+  DiskOutlook outlook;
   connection_.with_client([&](Client& client) {
     ClusterView& view = client.cluster();
     tick = view.tick(now);
@@ -526,6 +527,7 @@ void Supervisor::report() {
     update_trouble(trouble_, view, view.setup_with_all_nodes());
     view.survey(!under_way_ || now >= next_survey_);
     given_up = describe_given_up(view);
+    if (line_.due(now)) outlook = disk_outlook(view);
   });
   if (under_way_ && (!folder_.manifest().local || last_.any_disk_failed)) {
     if (const std::string advice = outage_.advice(last_.saves_anyway || !last_.held_up, last_.absent,
@@ -537,6 +539,7 @@ void Supervisor::report() {
     if (told_given_up_.insert(line).second) line_.note(line);
   }
   if (!line_.due(now)) return;
+  for (const std::string& line : disk_notes_.news(outlook)) line_.note(line);
   const std::string restoring = restorer_.progress();
   line_.update(last_.progress, tick, restoring.empty() ? trouble_ : restoring, now);
 }

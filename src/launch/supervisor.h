@@ -5,6 +5,7 @@
 
 #include "client/connection.h"
 #include "launch/call_off.h"
+#include "launch/disk_notes.h"
 #include "launch/local_processes.h"
 #include "launch/outage_watch.h"
 #include "launch/progress_line.h"
@@ -128,6 +129,7 @@ class Supervisor {
   std::string trouble_;
   std::string stranded_;
   std::set<std::string> told_given_up_;
+  DiskNotes disk_notes_;
 };
 
 // The run cannot go on with the members or the holders that it has.

@@ -27,4 +27,13 @@ double memory_limit() {
   return std::min(physical, cgroup_limits().bytes);
 }
 
+double free_space_at(const std::filesystem::path& folder) {
+  std::error_code missing;
+  for (std::filesystem::path path = std::filesystem::absolute(folder);; path = path.parent_path()) {
+    const std::filesystem::space_info space = std::filesystem::space(path, missing);
+    if (!missing) return static_cast<double>(space.available);
+    if (!path.has_relative_path()) return 0;
+  }
+}
+
 }  // namespace myelin

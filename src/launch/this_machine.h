@@ -1,5 +1,7 @@
 #pragma once
 
+#include <filesystem>
+
 #include "base/types.h"
 #include "launch/cgroup_limits.h"
 
@@ -16,5 +18,8 @@ unsigned default_threads(unsigned nodes);
 
 // The bytes of memory that this process and its children may use.
 double memory_limit();
+
+// On the disk of a folder, which need not exist yet. 0 if that is not known.
+double free_space_at(const std::filesystem::path& folder);
 
 }  // namespace myelin

@@ -349,7 +349,7 @@ msg::CopyReport Copy::report(std::size_t most_blocks) const {
                           .base = has_base ? tail().base() : kMaxTick,
                           .durable = log_.durable(module_),
                           .gap_from = chunk_store_.checked(),
-                          .gap_to = chunk_store_.archived(),
+                          .gap_to = chunk_store_.gap_end(),
                           .held = tail().reach(),
                           .lists_lacking = files_lacking(),
                           .tick_cost = computation_ ? computation_->tick_cost() : 0,

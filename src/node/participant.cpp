@@ -112,6 +112,7 @@ void Participant::hear(NodeId from, msg::Bulletin& bulletin) {
   const std::optional<msg::Notice> notice = reporter_.receive(from, bulletin);
   follow_placement();
   if (!notice) return;
+  context_.hear_of_spared(notice->spared);
   for (const msg::Source& source : notice->sources) {
     Copy* copy = copy_of(source.module);
     if (copy == nullptr) continue;
@@ -462,6 +463,10 @@ void Participant::describe(const msg::StatusRequest& request, msg::Status& statu
   status.members = context_.members;
   status.leader = context_.led() ? reporter_.leader() : kNoNode;
   status.trouble = trouble();
+  status.disk.free = context_.free_disk;
+  const unsigned archived = status.disk.archive_trouble.empty() ? context_.run->options.archive_copies() : 0;
+  for (const auto& [stream, bytes] : context_.growth)
+    status.disk.growth += stream == kLogStream ? bytes : bytes * share_on_nodes(archived);
   const Blueprint& run = *context_.run;
   if (request.lacks_roster_of(run)) status.roster = msg::Roster::of(run);
   status.replica = {.generation = run.generation};

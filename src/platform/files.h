@@ -38,8 +38,8 @@ class Files {
   virtual void evict(const std::string& /*path*/) {}
   // 0 for a missing file.
   virtual std::int64_t size(const std::string& path) { return exists(path) ? std::ssize(read(path)) : 0; }
-  // On the whole disk, or 0 if that is not known.
-  virtual std::int64_t free_bytes() { return 0; }
+  // On the whole disk, or -1 if that is not known.
+  virtual std::int64_t free_bytes() { return -1; }
   // Of the files directly in it.
   std::int64_t size_of_folder(const std::string& folder) {
     std::int64_t bytes = 0;

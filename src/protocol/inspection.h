@@ -1,6 +1,9 @@
 // A client asks a node what its disk holds of a run at this moment. No answer comes from memory.
 #pragma once
 
+#include <map>
+
+#include "protocol/archive_place.h"
 #include "protocol/blocks.h"
 
 namespace myelin {
@@ -28,7 +31,11 @@ struct Inspect {
   std::int64_t entry = kLogs;
   Tick saved = 0;      // as the asker knows it
   bool brief = false;  // with the logs: other files are not read for damage
-  MYELIN_FIELDS(tick, entry, saved, brief)
+  // By a node's name: the modules that it is to look up in the run's archive, after its own disk.
+  ArchivePlace archive;
+  std::map<std::string, std::vector<ModuleId>> archive_readers;
+  MYELIN_FIELDS(tick, entry, saved, brief, archive, archive_readers)
+  static constexpr std::size_t kFixedFields = 4;
   bool operator==(const Inspect&) const = default;
 
   bool of_logs() const { return tick == kLogs; }
@@ -41,7 +48,9 @@ struct Inspection {
   std::vector<std::string> problems;  // with the disk, and not with the run's files
   bool at_work = false;               // this is no answer yet. With a problem, the disk hangs
   bool draining = false;              // or drained, so its copies may go at any time
-  MYELIN_FIELDS(request, held, inventory, problems, at_work, draining)
+  std::vector<HeldItems> archived;
+  MYELIN_FIELDS(request, held, inventory, problems, at_work, draining, archived)
+  static constexpr std::size_t kFixedFields = 6;
 };
 
 }  // namespace msg

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "protocol/blocks.h"
+#include "protocol/disk_use.h"
 #include "protocol/entries.h"
 #include "protocol/feeds.h"
 #include "protocol/inspection.h"
@@ -190,7 +191,9 @@ struct Items {
   std::string error;  // why there are none, if its disk could not be read: it may have them all the same
   std::uint32_t generation = 0;  // of the sender's setup
   std::int64_t recorded = 0;     // as in the sender's Progress
-  MYELIN_FIELDS(stream, from, items, limit, over, error, generation, recorded)
+  bool archived = false;  // to a node, in place of the items: the chunk has two good copies without its own
+  MYELIN_FIELDS(stream, from, items, limit, over, error, generation, recorded, archived)
+  static constexpr std::size_t kFixedFields = 8;
 };
 
 // --- Holders of one module, among themselves.
@@ -327,7 +330,10 @@ struct Notice {
   NodeId mirror = kNoNode;
   std::vector<ModuleId> modules;
   std::vector<Digest> digests;
-  MYELIN_FIELDS(node, incarnation, serial, placement_version, relay, sources, mirror, modules, digests)
+  std::map<ModuleId, Tick> spared;  // see control/repair/spared_past.h
+  MYELIN_FIELDS(node, incarnation, serial, placement_version, relay, sources, mirror, modules, digests,
+                spared)
+  static constexpr std::size_t kFixedFields = 9;
 };
 
 // What makes `version` of any placement from `since` on.
@@ -559,9 +565,10 @@ struct Status {
   bool saves_steps = false;       // leader only: a stop waits for that
   std::optional<Nanos> since_call_off;
   std::vector<NodeSpec> cluster;  // if asked for: the nodes that this one knows, and has not retired
+  DiskUse disk;
   MYELIN_FIELDS(role, pid, data, request_sent, reading, progress, placement, members, leader, halted, health,
                 threads, survey, surveying, replica, trouble, roster, awaits_order, notes, notes_to,
-                saves_steps, since_call_off, cluster)
+                saves_steps, since_call_off, cluster, disk)
 };
 
 // About stored runs: see archive/messages.h.

@@ -46,6 +46,9 @@ class RunContext {
     std::string failure;
     Tick failing = kMaxTick;
     Nanos restoring_at = INT64_MIN;
+    std::map<StreamId, double> growth;
+    double free_disk = -1;
+    std::map<ModuleId, Tick> spared;
   };
   State state_;
 
@@ -131,6 +134,18 @@ class RunContext {
   // When a command last said that it recomputes what is lost.
   const Nanos& restoring_at = state_.restoring_at;
   void hear_of_restoring() { state_.restoring_at = now; }
+
+  // --- Room on this node's disk, as of its last chunks.
+  const std::map<StreamId, double>& growth = state_.growth;  // bytes in a tick
+  const double& free_disk = state_.free_disk;
+  void note_chunk(StreamId stream, double bytes_in_a_tick, double free) {
+    state_.growth[stream] = bytes_in_a_tick;
+    state_.free_disk = free;
+  }
+  void forget_growth(StreamId stream) { state_.growth.erase(stream); }
+  // The leader's word on the ticks before which this node need copy no chunk.
+  const std::map<ModuleId, Tick>& spared = state_.spared;
+  void hear_of_spared(const std::map<ModuleId, Tick>& ticks) { state_.spared = ticks; }
 
  private:
   std::deque<Message> to_self_;

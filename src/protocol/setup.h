@@ -58,10 +58,17 @@ struct RunOptions {
   bool auto_copies = false;             // of two copies, the second only stores while its machine is full
   std::vector<Tick> unasked_snapshots;  // those of `snapshots` that the run keeps by default
   Nanos random_moves = 0;               // if not 0, copies move to random nodes about so often, as a test
+  // The user's word that nodes may let go of what they have copied there: see archive_place.h.
+  std::string archive;
+  bool archive_replicated = false;
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
                 link_loss, lockstep, stay, snapshots, forked_at, unused, origin, page_bytes, sweep_step,
-                reserves, exact_end, auto_copies, unasked_snapshots, random_moves)
+                reserves, exact_end, auto_copies, unasked_snapshots, random_moves, archive,
+                archive_replicated)
   static constexpr std::size_t kFixedFields = 22;
+
+  // How many of a finished chunk's two copies may be the archive's.
+  unsigned archive_copies() const { return archive.empty() ? 0 : archive_replicated ? 2 : 1; }
 };
 
 inline bool is_asked_snapshot(const RunOptions& options, Tick tick) {

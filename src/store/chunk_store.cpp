@@ -18,6 +18,11 @@ ChunkStore::ChunkStore(RunContext& context, StreamId stream, std::int64_t start)
 ChunkStore::ChunkStore(RunContext& context, StreamId stream, std::int64_t start, std::int64_t first)
     : context_(context), stream_(stream), archived_(start), checked_(first) {}
 
+ChunkStore::~ChunkStore() {
+  drop_copy();
+  if (saved_at_last_chunk_) context_.forget_growth(stream_);
+}
+
 bool ChunkStore::note_outcome(const std::string& error) {
   if (error_.empty() && !error.empty()) spdlog::error("the record could not be written: {}", error);
   error_ = error;
@@ -55,16 +60,27 @@ void ChunkStore::store_with(std::function<void(Files&)> write) {
   const std::int64_t start = archived_;
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
-      [write = std::move(write)](Files& files) {
+      [write = std::move(write), path = layout::chunk(context_.run->id, stream_, start)](Files& files) {
         write(files);
-        return true;
+        return std::pair(files.size(path), files.free_bytes());
       },
-      [this, start](bool /*written*/, const std::string& error) {
+      [this, start](std::pair<std::int64_t, std::int64_t> size_and_room, const std::string& error) {
         storing_ = false;
         if (!note_outcome(error)) return;
+        note_growth(size_and_room.first, size_and_room.second);
         if (archived_ == start) archived_ += kChunkPositions;
         settle(start, true);
       });
+}
+
+// A chunk of the input log has no fixed number of ticks, and a member that catches up writes several at once.
+void ChunkStore::note_growth(std::int64_t bytes, std::int64_t free) {
+  const Tick saved = context_.progress.saved;
+  const Tick since = saved - std::exchange(saved_at_last_chunk_, saved).value_or(saved);
+  const Tick ticks = stream_ == kLogStream ? since : kChunkTicks;
+  if (ticks > 0)
+    context_.note_chunk(stream_, static_cast<double>(bytes) / static_cast<double>(ticks),
+                        static_cast<double>(free));
 }
 
 void ChunkStore::restart_at(std::int64_t start) { archived_ = start; }
@@ -94,7 +110,24 @@ void ChunkStore::drop_copy() {
   copied_ = unwritten_ = 0;
 }
 
+void ChunkStore::skip_what_is_spared() {
+  const auto spared = context_.spared.find(stream_);
+  const std::int64_t to =
+      spared == context_.spared.end() ? 0 : std::min(round_down(spared->second, kChunkPositions), archived_);
+  if (to < skipped_to_) {
+    doubt(std::max(to, skipped_from_));
+    skipped_to_ = to;
+    if (!skips()) std::tie(skipped_from_, skipped_to_) = std::pair(INT64_MAX, 0);
+  }
+  if (checked_ >= to || step_ == Step::kCheck || step_ == Step::kOnDisk) return;
+  skipped_from_ = std::min(skipped_from_, checked_);
+  skipped_to_ = to;
+  checked_ = to - kChunkPositions;
+  settle(checked_, true);
+}
+
 void ChunkStore::poll(const std::vector<NodeId>& likely) {
+  skip_what_is_spared();
   if (checked_ >= archived_ || step_ == Step::kOnDisk || unwritten_ > 1) return;
   if (step_ == Step::kCheck) return context_.reached(check_at_) ? check() : void();
   if (!context_.reached(std::max(ask_at_, retry_at_))) return;

@@ -19,7 +19,7 @@ class ChunkStore {
   ChunkStore(RunContext& context, StreamId stream, std::int64_t start);
   // It looks after nothing before `first`.
   ChunkStore(RunContext& context, StreamId stream, std::int64_t start, std::int64_t first);
-  ~ChunkStore() { drop_copy(); }
+  ~ChunkStore();
   ChunkStore(const ChunkStore&) = delete;
   ChunkStore& operator=(const ChunkStore&) = delete;
 
@@ -31,8 +31,9 @@ class ChunkStore {
   // The owner's part now begins elsewhere.
   void restart_at(std::int64_t start);
 
-  // The positions from here up to archived() are not known to be on disk.
-  std::int64_t checked() const { return std::min(checked_, archived_); }
+  // The positions from here up to gap_end() are not known to be on disk.
+  std::int64_t checked() const { return std::min({checked_, archived_, skipped_from_}); }
+  std::int64_t gap_end() const { return skips() && checked_ >= archived_ ? skipped_to_ : archived_; }
   bool idle() const { return !storing_ && checked_ >= archived_; }
   const std::string& error() const { return error_; }
 
@@ -48,7 +49,10 @@ class ChunkStore {
   std::int64_t wanted() const {
     return checked_ + static_cast<std::int64_t>(copied_) * positions_per_item(stream_);
   }
+  bool skips() const { return skipped_from_ < skipped_to_; }
   void store_with(std::function<void(Files&)> write);
+  void note_growth(std::int64_t bytes, std::int64_t free);
+  void skip_what_is_spared();
   void check();
   void ask(const std::vector<NodeId>& likely);
   void copy(std::vector<Bytes> items);
@@ -62,6 +66,9 @@ class ChunkStore {
   const StreamId stream_;
   std::int64_t archived_;
   std::int64_t checked_;
+  std::int64_t skipped_from_ = INT64_MAX;  // what it has passed over, as RunContext::spared allows
+  std::int64_t skipped_to_ = 0;
+  std::optional<Tick> saved_at_last_chunk_;
   bool storing_ = false;
   Nanos retry_at_ = 0;
   std::string error_;

@@ -49,6 +49,7 @@ class CalledFiles final : public Files {
       return;
     }
   }
+  std::int64_t free_bytes() override { return look(&Files::free_bytes); }
   std::int64_t size(Path path) override { return look(&Files::size, path); }
   bool is_unsynced(Path path) override { return files_->is_unsynced(path); }
 

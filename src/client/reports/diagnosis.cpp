@@ -73,6 +73,7 @@ std::vector<std::vector<Copy>> copies_on(const Setup& setup, std::span<const Nod
 std::vector<ModuleHealth> diagnose(const Setup& setup, std::span<const NodeHealth> nodes, Tick saved) {
   std::vector<std::vector<Copy>> copies = copies_on(setup, nodes, false);
   std::vector<ModuleHealth> modules(copies.size());
+  std::vector<std::vector<Copy>> readable = copies_on(setup, nodes, true);
   for (ModuleId module = 0; module < modules.size(); ++module) {
     ModuleHealth& health = modules[module];
     for (const Copy& copy : copies[module]) {
@@ -83,7 +84,10 @@ std::vector<ModuleHealth> diagnose(const Setup& setup, std::span<const NodeHealt
     }
     std::ranges::sort(copies[module], std::greater(), [](const Copy& copy) { return copy.status.durable; });
     health.synced_twice = copies[module].size() < 2 ? saved : copies[module][1].status.durable;
-    health.thin = thin_ranges(setup, module, copies[module], saved);
+    std::erase_if(readable[module], [&](const Copy& copy) {
+      return !nodes[copy.node].trouble.empty() && !tells_of_full_disk(nodes[copy.node].trouble);
+    });
+    health.thin = thin_ranges(setup, module, readable[module], saved);
   }
   return modules;
 }

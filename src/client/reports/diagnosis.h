@@ -23,7 +23,7 @@ struct ModuleHealth {
   std::vector<ThinRange> thin;
 };
 
-// By module. Only nodes that are up and without trouble count.
+// By module. Only nodes that are up and without trouble count, and full disks for what they have.
 std::vector<ModuleHealth> diagnose(const Setup& setup, std::span<const NodeHealth> nodes, Tick saved);
 
 // Here a node in trouble counts too, since it keeps what it has synced.

@@ -12,6 +12,7 @@
 #include "client/repair/given_up.h"
 #include "client/repair/record_check.h"
 #include "client/reports/diagnosis.h"
+#include "client/reports/disk_outlook.h"
 #include "client/reports/hung_nodes.h"
 #include "client/reports/node_overloads.h"
 #include "client/session.h"
@@ -228,6 +229,16 @@ void add_diagnosis(const Setup& setup, const ClusterView& cluster, Nanos now, Js
     status["waiting"] = waiting_for(setup, cluster, modules, now);
 }
 
+void add_disk_outlook(const ClusterView& cluster, Json& status) {
+  const DiskOutlook outlook = disk_outlook(cluster);
+  if (!outlook.archive_trouble.empty()) status["degraded"].push_back(outlook.archive_trouble);
+  if (!outlook.first) return;
+  status["first_full_disk"] = {{"node", cluster.specs()[outlook.first->node].name},
+                               {"in_ticks", std::floor(outlook.first->ticks())},
+                               {"before_end", !outlook.warning.empty()},
+                               {"text", outlook.warning.empty() ? outlook.text : outlook.warning}};
+}
+
 bool is_left_to_others(const ClusterView& cluster, NodeId node) {
   const Setup& setup = cluster.setup();
   const std::vector<NodeSpec>& own = cluster.later_roster() ? cluster.later_roster()->nodes : setup.roster();
@@ -282,6 +293,7 @@ Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now
   }
   for (const ModuleId module : cluster.placement().computed_once())
     status["modules_computed_once"].push_back(setup.model.part_name(module));
+  if (status["phase"] == "running") add_disk_outlook(cluster, status);
   for (const std::string& line : describe_given_up(cluster)) status["given_up"].push_back(line);
   if (cluster.known() && !cluster.certain()) status["degraded"].push_back(cluster.doubt());
   if (cluster.known() && !cluster.ended() && !cluster.shelved() && cluster.leader() == kNoNode) {

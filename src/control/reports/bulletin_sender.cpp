@@ -5,6 +5,7 @@
 
 #include "control/repair/lodging.h"
 #include "control/repair/repair.h"
+#include "control/repair/spared_past.h"
 
 namespace myelin {
 namespace {
@@ -95,6 +96,10 @@ msg::Notice BulletinSender::notice_for(NodeId node) const {
     }
   }
   if (!detector_.up(node)) return notice;
+  for (const ModuleId module : held_[node]) {
+    if (const Tick spared = spared_past(context_, detector_, module, node); spared > 0)
+      notice.spared[module] = spared;
+  }
   const msg::Report& report = *detector_.report(node);
   notice.incarnation = report.usage.incarnation;
   notice.serial = report.serial;

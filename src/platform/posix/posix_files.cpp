@@ -167,7 +167,7 @@ class PosixFiles final : public Files {
   std::int64_t free_bytes() override {
     std::error_code unknown;
     const fs::space_info space = fs::space(locate("."), unknown);
-    return unknown ? 0 : static_cast<std::int64_t>(space.available);
+    return unknown ? -1 : static_cast<std::int64_t>(space.available);
   }
 
   std::int64_t size(const std::string& path) override {

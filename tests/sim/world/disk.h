@@ -21,6 +21,7 @@ class Disk final : public Files {
   Bytes read(const std::string& path) override { return content(path); }
   Bytes read_part(const std::string& path, std::size_t offset, std::size_t size) override;
   std::int64_t size(const std::string& path) override;
+  std::int64_t free_bytes() override { return full ? 0 : -1; }
   void append(const std::string& path, ByteView bytes) override;
   void sync(const std::string& path) override;
   void replace(const std::string& path, ByteView bytes) override;
