@@ -29,11 +29,12 @@ const auto kExporters = std::to_array<Exporter>({
     {"synapses", "csv", export_synapses_csv},
     {"actuators", "csv", export_actuators_csv},
     {"events", "csv", export_events_csv},
+    {"trace", "perfetto", export_trace},
 });
 
 struct Options {
   std::string table;
-  std::string format = "csv";
+  std::optional<std::string> format;  // by default the table's first
   std::string output;
   ExportSelection selection;
 };
@@ -50,11 +51,11 @@ const Exporter& find_exporter(const Options& options) {
   std::vector<std::string_view> formats;
   for (const Exporter& exporter : kExporters) {
     if (exporter.table != options.table) continue;
-    if (exporter.format == options.format) return exporter;
+    if (!options.format || exporter.format == *options.format) return exporter;
     formats.push_back(exporter.format);
   }
   if (formats.empty()) throw InputError(unknown_name("table", options.table, tables()));
-  throw InputError(options.table + ": " + unknown_name("format", options.format, formats));
+  throw InputError(options.table + ": " + unknown_name("format", options.format.value_or(""), formats));
 }
 
 void export_table(const RunFolder& run, const Options& options) {
@@ -85,7 +86,8 @@ void add_export_command(CLI::App& app) {
   add_number(command, "--at", options->selection.at, Tick{0}, kMaxTick,
              "Of synapses: the weights before this tick (default: after the last saved)")
       ->type_name("TICK");
-  command.add_option("--format", options->format, "csv, or for spikes also nest or sonata");
+  command.add_option("--format", options->format,
+                     "csv, or for spikes also nest or sonata; a trace is for Perfetto");
   command.add_option("--output", options->output, "A file to write in place of standard output")
       ->type_name("FILE");
 }

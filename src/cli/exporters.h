@@ -21,6 +21,7 @@ void export_actuators_csv(const RunFolder& run, const Selection& selection, Outp
 void export_inputs_csv(const RunFolder& run, const Selection& selection, Output& out);
 void export_overruns_csv(const RunFolder& run, const Selection& selection, Output& out);
 void export_events_csv(const RunFolder& run, const Selection& selection, Output& out);
+void export_trace(const RunFolder& run, const Selection& selection, Output& out);
 
 // From the model, and for weights that are learnt from the modules' state.
 void export_synapses_csv(const RunFolder& run, const ExportSelection& selection, Output& out);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <ranges>
 
 #include "base/printable.h"
 #include "cli/reading_options.h"
@@ -28,13 +29,30 @@ std::string readable(const nlohmann::ordered_json& figure) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
+// A line for each of those that were bad for longest.
+nlohmann::ordered_json in_brief(const nlohmann::ordered_json& machines) {
+  constexpr std::size_t kListedMachines = 10;
+  auto lines = nlohmann::ordered_json::array();
+  for (nlohmann::ordered_json machine : machines | std::views::take(kListedMachines)) {
+    const auto names = machine["nodes"].get<std::vector<std::string>>();
+    machine["nodes"] =
+        names.size() == 1 ? names.front() : fmt::format("{} and {} more", names.front(), names.size() - 1);
+    for (const char* share : {"computing", "stolen", "idle"})
+      machine[share] = machine["cores_percent"][share].get<double>();
+    for (const char* group : {"cores_percent", "traffic"}) machine.erase(group);
+    lines.push_back(std::move(machine));
+  }
+  return lines;
+}
+
 }  // namespace
 
 void add_report_command(CLI::App& app) {
   const auto as_json = std::make_shared<bool>(false);
   const auto print = [as_json](const RunFolder& run) {
-    const nlohmann::ordered_json report = run_report(run);
+    nlohmann::ordered_json report = run_report(run);
     if (*as_json) return print_json(report);
+    if (report.contains("machines")) report["machines"] = in_brief(report["machines"]);
     for (const auto& [name, figure] : report.items())
       fmt::print("{:<{}}{}\n", printable(name), kNameWidth, printable_lines(readable(figure)));
   };

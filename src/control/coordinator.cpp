@@ -10,6 +10,7 @@
 #include "control/repair/draining.h"
 #include "control/repair/losses.h"
 #include "control/repair/member_repair.h"
+#include "control/reports/tally.h"
 #include "control/saving.h"
 #include "protocol/start_notice.h"
 
@@ -285,7 +286,20 @@ Entry Coordinator::next_phase() {
 
   const RunOptions& options = context_.run->options;
   const Nanos began = context_.run_time() + start_notice(options);
-  return entry::Start{began + (options.paced ? options.lead : 0) - progress.hold * kTickLength, began};
+  return entry::Start{began + (options.paced ? options.lead : 0) - progress.hold * kTickLength, began,
+                      arrivals_before(began, &NodeUsage::since_opened),
+                      arrivals_before(began, &NodeUsage::since_built)};
+}
+
+std::optional<Arrivals> Coordinator::arrivals_before(Nanos moment, Nanos NodeUsage::* since) const {
+  std::vector<std::int64_t> before_us;
+  for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
+    const msg::Report* report = detector_.up(node) ? detector_.report(node) : nullptr;
+    if (report != nullptr && report->reading.clock == ledger_.progress().clock && report->usage.*since > 0)
+      before_us.push_back((moment - report->reading.time + std::min(report->usage.*since, kMaxTime)) /
+                          kMicrosecond);
+  }
+  return before_us.empty() ? std::nullopt : std::optional(arrivals_of(std::move(before_us)));
 }
 
 bool Coordinator::ready_to_start() const {

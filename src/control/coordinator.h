@@ -49,6 +49,7 @@ class Coordinator {
   bool awaits_members() const;
   bool awaits_deadlines() const;
   bool ready_to_start() const;
+  std::optional<Arrivals> arrivals_before(Nanos moment, Nanos NodeUsage::* since) const;
 
   void saved(const entry::Save& save);
   void ask_for_lead();

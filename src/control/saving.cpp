@@ -159,6 +159,7 @@ Entry next_save(const RunContext& context, const Progress& progress, const Failu
     all.finished = block->finished;
     all.lateness_us.insert(all.lateness_us.end(), block->lateness_us.begin(), block->lateness_us.end());
     append(all.packed_overruns, block->packed_overruns);
+    append(all.critical_path, block->critical_path);
     all.blames.insert(all.blames.end(), block->blames.begin(), block->blames.end());
     all.loops.insert(all.loops.end(), block->loops.begin(), block->loops.end());
     if (all.packed_overruns.size() > kMostOverrunBytes) break;

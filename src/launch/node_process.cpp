@@ -130,6 +130,7 @@ void serve_node(const ClusterFile& cluster, const NodeOptions& options,
   on_listening();
   spdlog::info("node {} listens on {}:{} with {} compute threads and its data in {}", self->name, self->host,
                self->port, host_options.compute_threads, identity.data);
+  spdlog::info(cores.verdict());
   const std::unique_ptr<Node> node = Node::open(*host, std::move(identity));
   Lifetime lifetime(*host, *node, options.parent);
   host->run(lifetime);

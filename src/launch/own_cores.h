@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "launch/unique_fd.h"
@@ -11,12 +12,17 @@ namespace myelin {
 class OwnCores {
  public:
   // One for each thread, or none if the process cannot have so many to itself and leave one for the rest.
-  explicit OwnCores(unsigned threads);
+  // Nodes see each other's claims if they share a network namespace or that folder, to which nothing is
+  // written.
+  explicit OwnCores(unsigned threads, const char* shared_folder = "/dev/shm");
   const std::vector<unsigned>& numbers() const { return numbers_; }
+  // For the node's log: which cores, or why none.
+  const std::string& verdict() const { return verdict_; }
 
  private:
   std::vector<unsigned> numbers_;
   std::vector<UniqueFd> claims_;
+  std::string verdict_;
 };
 
 }  // namespace myelin

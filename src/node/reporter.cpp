@@ -164,6 +164,19 @@ void Reporter::count_usage() {
   usage_.tick = tick_at(usage_.machine.at);
 }
 
+void Reporter::time_start(msg::Report& report) {
+  if (context_.progress.phase != Phase::kPreparing) return;
+  const auto is_built = [&](const msg::CopyReport& copy) {
+    const Holder* holder = context_.placement.find(copy.status.module, context_.self);
+    return copy.status.computed >= 0 || holder == nullptr || !holder->computes;
+  };
+  const auto computes = [](const msg::CopyReport& copy) { return copy.status.computed >= 0; };
+  if (std::ranges::any_of(report.copies, computes) && std::ranges::all_of(report.copies, is_built))
+    built_ = std::min(built_, context_.now);
+  report.usage.since_opened = context_.now - opened_ + 1;
+  if (built_ != kNever) report.usage.since_built = context_.now - built_ + 1;
+}
+
 // For as long as the wall time counts, which it also does while a resume plays the sealed ticks.
 bool Reporter::counts_usage() {
   const Progress& progress = context_.progress;
@@ -244,6 +257,7 @@ void Reporter::send(msg::Report report) {
   report.memory = context_.host.memory_limit();
   report.claimed_memory = context_.claimed_memory->by_module();
   report.usage = usage_;
+  time_start(report);
   note_load(report);
   report.placement_version = context_.placement.version;
   report.failure = context_.failure;

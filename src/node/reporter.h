@@ -51,6 +51,7 @@ class Reporter {
   bool is_congested(NodeId receiver) const;
   bool counts_usage();
   void count_usage();
+  void time_start(msg::Report& report);
   void note_load(const msg::Report& report);
 
   RunContext& context_;
@@ -95,6 +96,8 @@ class Reporter {
   Usage counted_until_;
   MachineUse used_until_;
   Nanos counting_since_ = 0;
+  const Nanos opened_ = context_.now;
+  Nanos built_ = kNever;
 };
 
 }  // namespace myelin

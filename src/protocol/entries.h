@@ -74,7 +74,11 @@ struct NodeUsage {
   Tick tick = 0;               // on the run's clock, when `machine` was read
   MachineUse use;              // while the run was running
   std::vector<ArmUsage> arms;  // with the lever off and on, if there is one
-  MYELIN_FIELDS(node, incarnation, usage, peak_memory, round_trip, stages, machine, tick, use, arms)
+  // While the run prepares: how long ago the node had it, and had built its modules, if it has.
+  Nanos since_opened = 0;
+  Nanos since_built = 0;
+  MYELIN_FIELDS(node, incarnation, usage, peak_memory, round_trip, stages, machine, tick, use, arms,
+                since_opened, since_built)
   static constexpr std::size_t kFixedFields = 6;
 
   Usage since(const NodeUsage& before) const {
@@ -160,7 +164,7 @@ struct Save {
   MostlyNarrow spikes_by_block;  // of all that it touches, unless they are few
   // For each block, how long before the last module the others finished its sampled_tick().
   std::vector<Arrivals> finishes;
-  Bytes critical_path;  // to the last late tick of each block: packed timings, latest first. Only readers
+  Bytes critical_path;  // to the last late tick of each block: packed timings of one tick each. Only readers
                         // unpack it
   MYELIN_FIELDS(from, to, activity, lateness_us, overruns, finished, usage, digests, absent, blames, loops,
                 losses, computed_once, packed_overruns, spikes_by_block, finishes, critical_path)

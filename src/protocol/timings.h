@@ -24,6 +24,10 @@ struct Timing {
   bool operator==(const Timing&) const = default;
 };
 
+// The one of a block's ticks [from, to) for which the log keeps when most modules had finished. It moves
+// through the places of a block, since the last has the digest to make and short links leave every third.
+constexpr Tick sampled_tick(Tick from, Tick to) { return from + from / kBlockTicks * 13 % (to - from); }
+
 // Both append to `packed`. The second keeps only the lateness of the late ticks, and nothing if none is.
 void pack_timing(const Timing& timing, Bytes& packed);
 void pack_overruns(const Timing& timing, Bytes& packed);

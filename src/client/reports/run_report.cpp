@@ -10,8 +10,11 @@
 #include "client/reports/figures.h"
 #include "client/reports/fork_facts.h"
 #include "client/reports/late_samples.h"
+#include "client/reports/late_spells.h"
+#include "client/reports/machine_shares.h"
 #include "client/reports/node_loads.h"
 #include "client/reports/overrun_causes.h"
+#include "client/reports/phase_times.h"
 #include "client/reports/rover_marks.h"
 #include "client/reports/sample_tally.h"
 
@@ -127,6 +130,9 @@ Json run_report(const RunFolder& run) {
   LoggedTiming timing(setup);
   NodeLoads loads(setup);
   OverrunCauses causes(setup);
+  PhaseTimes phases;
+  LateSpells spells(setup);
+  MachineShares machines(setup);
   LateSamples late_samples(setup.model);
   Json rover = read_figures(folder.path() / run_file::kRoverFigures);
   if (rover["samples_sent"].is_null() || rover["samples_sent"] == 0)
@@ -154,6 +160,9 @@ Json run_report(const RunFolder& run) {
     timing.add(entry);
     loads.add(entry);
     causes.add(entry);
+    phases.add(entry);
+    spells.add(entry);
+    machines.add(entry);
   });
 
   const Totals& totals = log.progress().totals;
@@ -184,7 +193,10 @@ Json run_report(const RunFolder& run) {
     report["modules_computed_once"].push_back(setup.model.part_name(module));
   report["most_overruns"] = most_overruns(setup.model, timing.overruns());
   causes.describe(report);
+  spells.describe(report);
+  phases.describe(report);
   loads.describe(report);
+  machines.describe(report);
   if (Json fork = fork_facts(setup); !fork.is_null()) report["fork"] = std::move(fork);
   if (!rover.empty()) report["rover"] = std::move(rover);
   return report;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 namespace myelin {
 namespace {
@@ -14,7 +15,7 @@ using CauseKind = OverrunCause::Kind;
 
 OverrunTracer::OverrunTracer(const Blueprint& run) : run_(run) {
   for (const Link& link : run.wiring.links) depth_ = std::max(depth_, link.reach);
-  depth_ += kBlockTicks + 1;
+  depth_ += 2 * kBlockTicks + 1;  // a spell's first path begins in the block before
 }
 
 void OverrunTracer::examine(const std::vector<Timing>& timings, entry::Save& save) {
@@ -37,7 +38,10 @@ void OverrunTracer::examine(const std::vector<Timing>& timings, entry::Save& sav
     last_late = {latest, tick};
   }
   for (const auto& [cause, ticks] : blamed) save.blames.push_back({cause, ticks});
-  if (last_late) find_loops(last_late->first, last_late->second, save);
+  if (last_late) {
+    find_loops(last_late->first, last_late->second, save);
+    log_path(last_late->first, last_late->second, save);
+  }
   for (const TimeLoss& loss : slot(latest, save.to - 1).losses) {
     if (loss.us > 0) save.losses.push_back(loss);
   }
@@ -56,7 +60,7 @@ std::optional<OverrunTracer::Step> OverrunTracer::find(ModuleId module, Tick tic
 }
 
 OverrunTracer::Step OverrunTracer::trace(ModuleId module, Tick tick, const TickTiming& timing) {
-  Step step{tick, timing.lateness_us};
+  Step step{.tick = tick, .lateness_us = timing.lateness_us, .timing = timing};
   if (timing.node == kNoNode || step.lateness_us <= notable_lateness_us(run_.options)) return step;
 
   const FeedId feed = timing.waited_for;
@@ -147,6 +151,25 @@ void OverrunTracer::find_loops(ModuleId module, Tick tick, entry::Save& save) {
     path.erase(start, path.end());
   }
   for (const auto& [links, ticks] : loops) save.loops.push_back({links, ticks});
+}
+
+// It begins with a tick that only says when it was finished: one that kept time, or that an earlier path has.
+void OverrunTracer::log_path(ModuleId module, Tick tick, entry::Save& save) {
+  const std::int64_t on_time_us = -run_.options.lead / kMicrosecond;
+  std::vector<Timing> path;
+  std::optional<Step> step = find(module, tick);
+  while (step && step->parent >= 0 && (step->tick >= save.from || step->lateness_us <= 0)) {
+    path.push_back({module, step->tick, {step->timing}});
+    if (step->link != kNoFeed) module = run_.feeds[step->link].source;
+    tick = step->parent;
+    step = find(module, tick);
+  }
+  if (path.empty()) return;
+  const std::int64_t began_us = step                      ? step->lateness_us
+                                : tick == inherited_.tick ? inherited_.lateness_us
+                                                          : on_time_us;
+  pack_timing({module, tick, {{began_us}}}, save.critical_path);
+  for (const Timing& timing : path | std::views::reverse) pack_timing(timing, save.critical_path);
 }
 
 // A newcomer takes over the smallest loss, so that many small ones still add up.

@@ -17,8 +17,8 @@ class OverrunTracer {
  public:
   explicit OverrunTracer(const Blueprint& run);
 
-  // Fills in the blames, loops and losses of one block's `save`, from the modules that had a notable tick in
-  // it. Blocks must come in order, but the last may come again.
+  // Fills in the blames, loops, losses and critical path of one block's `save`, from the modules that had a
+  // notable tick in it. Blocks must come in order, but the last may come again.
   void examine(const std::vector<Timing>& timings, entry::Save& save);
   // Takes over the losses of a committed one, which another leader may have traced.
   void inherit(const entry::Save& save);
@@ -33,6 +33,7 @@ class OverrunTracer {
     FeedId link = kNoFeed;  // if it waited for one
     Tick parent = -1;       // the tick that it waited for
     TimeLosses losses;
+    TickTiming timing;
   };
 
   static void add_loss(TimeLosses& losses, const OverrunCause& cause, std::int64_t us);
@@ -43,6 +44,7 @@ class OverrunTracer {
   Step trace(ModuleId module, Tick tick, const TickTiming& timing);
   std::optional<Step> last_sent(const Feed& link, Tick tick, std::int64_t began_us);
   void find_loops(ModuleId module, Tick tick, entry::Save& save);
+  void log_path(ModuleId module, Tick tick, entry::Save& save);
 
   const Blueprint& run_;
   Tick depth_ = 0;                        // the ticks that are remembered

@@ -69,4 +69,10 @@ void add_tally(const BlockTally& more, BlockTally& tally) {
   append(tally.timings, more.timings);
 }
 
+Arrivals arrivals_of(std::vector<std::int64_t> before_us) {
+  if (before_us.empty()) return {-1, -1, -1};
+  std::ranges::sort(before_us);
+  return {before_us[before_us.size() / 2], before_us[before_us.size() / 10], before_us.front()};
+}
+
 }  // namespace myelin

@@ -14,4 +14,7 @@ void add_module(const RunOptions& options, ModuleId module, std::span<const Bloc
 // Adds other modules of the same block, but not their digests.
 void add_tally(const BlockTally& more, BlockTally& tally);
 
+// Of things that were done so long before a moment. All are -1 if there are none.
+Arrivals arrivals_of(std::vector<std::int64_t> before_us);
+
 }  // namespace myelin

@@ -44,6 +44,7 @@ class Datagrams {
   std::uint64_t repeated_packets() const { return repetition_.packets; }
 
   // The rest is for the receiving thread.
+  void count_overflows_by(std::function<std::uint32_t()> count) { repetition_.overflows = std::move(count); }
   void open(NodeId node, const Route& route);
   void close(NodeId node);
   void receive_notice(NodeId node, ByteView notice);

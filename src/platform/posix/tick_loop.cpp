@@ -57,6 +57,7 @@ void TickLoop::stop() {
 void TickLoop::receive() {
   ::prctl(PR_SET_TIMERSLACK, 1);
   wake_promptly();
+  if (socket_) datagrams_.count_overflows_by([this] { return socket_->overflows(); });
   PacketInbox inbox;
   std::array<pollfd, 2> events{
       {{doorbell_.descriptor(), POLLIN}, {socket_ ? socket_->descriptor() : -1, POLLIN}}};

@@ -56,6 +56,7 @@ class OverrunTracerTest : public ::testing::Test {
     tracer->examine(unpack_timings(tally.timings), save);
     save.lateness_us = {std::max(blocks[0].lateness_us.back(), blocks[1].lateness_us.back())};
     last_save = save;
+    for (const Timing& step : unpack_timings(save.critical_path)) path.push_back(step);
     for (const Blame& blame : save.blames) blamed[blame.cause] += blame.ticks;
     for (const LateLoop& loop : save.loops) loops[loop.links] += loop.ticks;
   }
@@ -78,6 +79,7 @@ class OverrunTracerTest : public ::testing::Test {
   Tick late_ticks = 0;
   std::map<OverrunCause, Tick> blamed;
   std::map<std::vector<LinkId>, Tick> loops;
+  std::vector<Timing> path;
 };
 
 TEST(OverrunTracer, GivesTheSameLoopsForABlockThatComesAgain) {
@@ -102,6 +104,19 @@ TEST(OverrunTracer, GivesTheSameLoopsForABlockThatComesAgain) {
   for (entry::Save& save : saves) tracer.examine(timings, save);
   ASSERT_EQ(saves[0].loops.size(), 1);
   EXPECT_EQ(encode_entry(saves[0]), encode_entry(saves[1]));
+}
+
+TEST_F(OverrunTracerTest, TheCriticalPathOfASpellReachesBackToAStallInTheBlockBefore) {
+  stall = during(0, 2 * kBlockTicks - 2, 2 * kBlockTicks - 1, 8000, 0);
+  compute = during(0, 2 * kBlockTicks - 2, 2 * kBlockTicks + 4, 1100, 300);
+  play();
+  ASSERT_GT(late_ticks, 0);
+  ASSERT_GE(path.size(), 3);
+  EXPECT_EQ(path[0].ticks[0].node, kNoNode);
+  EXPECT_EQ(std::tuple(path[1].module, path[1].from, path[1].ticks[0].stalled_us),
+            std::tuple(0, 2 * kBlockTicks - 2, 8000));
+  EXPECT_GT(path.back().ticks[0].lateness_us, 0);
+  EXPECT_GE(path.back().from, 2 * kBlockTicks);
 }
 
 TEST_F(OverrunTracerTest, NobodyIsBlamedForLosingPartOfTheLead) {

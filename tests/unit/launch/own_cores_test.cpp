@@ -1,10 +1,12 @@
 #include "launch/own_cores.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <set>
 
 #include "launch/this_machine.h"
+#include "unit/platform/harness.h"
 
 namespace myelin {
 namespace {
@@ -20,6 +22,17 @@ TEST(OwnCores, NoTwoNodesGetTheSameAndOneIsLeftForTheRest) {
     for (const unsigned core : cores) EXPECT_TRUE(taken.insert(core).second);
   }
   EXPECT_LT(taken.size(), usable_cores());
+}
+
+// As a node in another network namespace does, whose sockets this one cannot see.
+TEST(OwnCores, AClaimOnTheSharedFolderAloneIsRespected) {
+  const TemporaryFolder folder;
+  const UniqueFd other(::open(folder.path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock all{.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_len = CPU_SETSIZE};
+  ASSERT_EQ(::fcntl(other.get(), F_OFD_SETLK, &all), 0);
+  const OwnCores cores(1, folder.path.c_str());
+  EXPECT_THAT(cores.numbers(), testing::IsEmpty());
+  EXPECT_THAT(cores.verdict(), testing::HasSubstr("not pinned"));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "platform/posix/compute_threads.h"
 #include "platform/posix/packet_socket.h"
+#include "platform/posix/repetition.h"
 #include "unit/platform/harness.h"
 
 namespace myelin::posix {
@@ -92,6 +93,16 @@ TEST(MachineMeter, CountsThePacketsThatThisMachineDrops) {
   EXPECT_GT(use.unread, 0U);
   EXPECT_GE(use.unsent, 1U);
   EXPECT_EQ(use.sent_kb, (kPackets + 1) * kBytes / 1000);
+}
+
+TEST(Repetition, PacketsThatTheSocketHadNoRoomForAreNotTheNetworksLoss) {
+  Repetition repetition;
+  repetition.overflows = [] { return 5; };
+  repetition.note_loss(10 * kSecond);
+  repetition.note_loss(10 * kSecond + kMillisecond);
+  EXPECT_FALSE(repetition.wanted(10 * kSecond + 2 * kMillisecond));
+  repetition.note_loss(12 * kSecond);
+  EXPECT_TRUE(repetition.wanted(12 * kSecond));
 }
 
 }  // namespace
