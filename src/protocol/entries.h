@@ -77,8 +77,9 @@ struct NodeUsage {
   // While the run prepares: how long ago the node had it, and had built its modules, if it has.
   Nanos since_opened = 0;
   Nanos since_built = 0;
+  std::uint64_t refused_in_time = 0;  // samples that this member had by their deadlines, and that are late
   MYELIN_FIELDS(node, incarnation, usage, peak_memory, round_trip, stages, machine, tick, use, arms,
-                since_opened, since_built)
+                since_opened, since_built, refused_in_time)
   static constexpr std::size_t kFixedFields = 6;
 
   Usage since(const NodeUsage& before) const {

@@ -40,7 +40,9 @@ struct BlockTally {
   Nanos finished = 0;
   std::uint64_t computed_once = 0;
   Bytes timings;  // packed, of the modules that had a tick later than notable_lateness_us()
-  MYELIN_FIELDS(from, to, digests, activity, lateness_us, finished, computed_once, timings)
+  // When each module finished the block's sampled_tick(), in µs that wrap: see control/reports/tally.h.
+  std::vector<std::uint32_t> finishes;
+  MYELIN_FIELDS(from, to, digests, activity, lateness_us, finished, computed_once, timings, finishes)
 };
 
 // How one holder stands with one module.

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "model/wiring.h"
+#include "protocol/arms.h"
 #include "protocol/plan.h"
 
 namespace myelin {
@@ -61,10 +62,11 @@ struct RunOptions {
   // The user's word that nodes may let go of what they have copied there: see archive_place.h.
   std::string archive;
   bool archive_replicated = false;
+  Arms arms;
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
                 link_loss, lockstep, stay, snapshots, forked_at, unused, origin, page_bytes, sweep_step,
                 reserves, exact_end, auto_copies, unasked_snapshots, random_moves, archive,
-                archive_replicated)
+                archive_replicated, arms)
   static constexpr std::size_t kFixedFields = 22;
 
   // How many of a finished chunk's two copies may be the archive's.
