@@ -71,6 +71,12 @@ class EdgeReader {
               name_, parameter),
           count);
     }
+    for (const auto& [parameter, count] : overridden_) {
+      network_.changes.add(
+          fmt::format("{}: the {} is the edge's own dynamics_params/{}, which differs from its {}", name_,
+                      parameter, parameter, parameter == "weight" ? "syn_weight" : parameter),
+          count);
+    }
     network_.changes.add_unused(name_, edges_.unused());
   }
 
@@ -93,10 +99,11 @@ class EdgeReader {
   Value parameter_or(const std::string& name, const Attributes::Column& attribute, std::size_t row) {
     const auto column = parameters_.find(name);
     if (column == parameters_.end() || !column->second[row].given()) return attribute[row];
-    if (column->second.is_own(row) || is_nan(attribute[row])) return column->second[row];
-    if (attribute.is_own(row)) return attribute[row];
+    if (is_nan(attribute[row])) return column->second[row];
+    const bool is_own = column->second.is_own(row);
+    if (!is_own && attribute.is_own(row)) return attribute[row];
     if (name != "receptor_type" && attribute[row].given() && attribute[row] != column->second[row])
-      ++disputed_[name];
+      ++(is_own ? overridden_ : disputed_)[name];
     return column->second[row];
   }
 
@@ -139,7 +146,8 @@ class EdgeReader {
   std::map<std::string, Attributes::Column> parameters_;
   std::size_t rounded_ = 0;
   std::size_t with_function_ = 0;
-  std::map<std::string, std::size_t> disputed_;  // by parameter: edges whose type has two values for it
+  std::map<std::string, std::size_t> disputed_;    // by parameter: edges whose type has two values for it
+  std::map<std::string, std::size_t> overridden_;  // likewise, where the second is the edge's own
 };
 
 // Between modules a delay is at least a tick.

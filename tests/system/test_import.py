@@ -458,6 +458,17 @@ def test_an_edges_own_values_come_before_its_types_file(myelin, circuit):
     assert rows_of(myelin, "in.v1.csv") == [["0", "0", "2", "2"], ["1", "3", "2", "3"]]
 
 
+@pytest.mark.parametrize("weights", [[4000, 6000], [1000, 1000]])
+def test_an_edges_own_parameter_comes_first_and_is_named_if_it_differs(myelin, circuit, weights):
+    small(circuit)
+    with circuit.open("in_to_v1") as file:
+        file["edges/in_to_v1/0/syn_weight"] = [1000, 1000]
+        file["edges/in_to_v1/0/dynamics_params/weight"] = weights
+    said = imported(myelin, circuit)[1]
+    assert ("dynamics_params/weight, which differs from its syn_weight" in said) == (weights[0] != 1000)
+    assert [float(row[2]) for row in rows_of(myelin, "in.v1.csv")] == [weight / 1000 for weight in weights]
+
+
 def test_gap_junctions_and_other_kinds_of_population_are_refused(myelin, circuit):
     small(circuit, is_gap_junction=True)
     circuit.nodes("glia", [point()], [0])
