@@ -90,6 +90,7 @@ class ClusterView {
   // The run's clock at a local time, while the run is running.
   std::optional<Nanos> time(Nanos local) const;
   Nanos round_trip() const { return clock_.round_trip(); }  // to the leader, at best
+  bool knows_round_trip() const { return clock_.knows_round_trip(); }
   // The tick that this clock is in. Without one, as in an unpaced run, the next tick to be sealed or saved.
   Tick tick(Nanos local) const;
   // What earlier generations had saved and this one keeps. The progress has less while new members read

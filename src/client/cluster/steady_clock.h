@@ -11,6 +11,8 @@ class SteadyClock {
   bool knows(std::uint64_t clock) const { return estimate_.knows(clock); }
   Nanos time(Nanos local) const;
   Nanos round_trip() const { return estimate_.round_trip(); }
+  // The first answer's round trip includes the making of the connection.
+  bool knows_round_trip() const { return first_answer_ == 0; }
   // As in RunClock.
   void observe(msg::ClockReading reading, Nanos sent, Nanos received);
 

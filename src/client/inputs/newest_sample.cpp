@@ -46,7 +46,8 @@ Nanos NewestSample::poll(Client& client, Nanos now) {
 
 // The tick that has just ended, or the first after it whose deadline can be made.
 Tick NewestSample::tick_for(const ClusterView& cluster, Nanos now) const {
-  const Tick needed = kLeastOfferDeadline + cluster.round_trip() / 2 / kTickLength;
+  const Nanos way = cluster.knows_round_trip() ? cluster.round_trip() / 2 : 0;
+  const Tick needed = kLeastOfferDeadline + way / kTickLength;
   return cluster.tick(now) - 1 + std::max<Tick>(needed - cluster.setup().model.sensors[sensor_].deadline, 0);
 }
 

@@ -123,5 +123,26 @@ TEST_F(Offering, ACorrectionOfTheClockGivesNoTickASecondEnd) {
   EXPECT_THAT(sent(), ElementsAre(Pair(11, 3)));
 }
 
+TEST_F(Offering, ASlowFirstAnswerMovesNoSampleToALaterTick) {
+  const auto answer_slowly = [&] {
+    msg::Status slow = status(msg::Status::Role::kLeader);
+    host.time += 10 * kTickLength;
+    from(kLeader, slow);
+  };
+  const auto ticks_ahead = [&] {
+    const Tick tick = client.cluster().tick(host.time);
+    offer(1);
+    wait(kTickLength);
+    return sent().rbegin()->first - tick;
+  };
+  ++progress.clock;
+  ++progress.entries;
+  answer_slowly();
+  wait(0);
+  EXPECT_EQ(ticks_ahead(), 0);
+  answer_slowly();
+  EXPECT_EQ(ticks_ahead(), 3);  // so the network is that slow
+}
+
 }  // namespace
 }  // namespace myelin::testing
