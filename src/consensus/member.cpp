@@ -61,6 +61,11 @@ void Member::start(LoadedLog loaded) {
 void Member::receive(NodeId from, ByteView bytes) {
   Message message = decode_message(bytes, options_.nodes);
   if (!takes_part()) return;
+  if (!message.sender.history.empty() && !user_.shares(message.sender.history)) {
+    if (!std::exchange(contacts_[from].is_rival, true))
+      spdlog::warn("input log: node {} has another history of the run, and is ignored", from);
+    return;
+  }
   now_ = host_.now();
   const std::uint64_t epoch = message.sender.epoch.number;
   note_sender(from, std::move(message.sender));
@@ -147,6 +152,7 @@ void Member::send(NodeId to, Body body, Channel channel) {
                 .commit = log_.commit,
                 .sent_at = now_,
                 .written_off = written_off()};
+  if (!voting()) sender.history = user_.history();
   const Contact& contact = contacts_[to];
   if (contact.heard_at) sender.echo = contact.last.sent_at + (now_ - *contact.heard_at);
   user_.send(to, channel, encode_message({std::move(sender), std::move(body)}));

@@ -57,6 +57,7 @@ class Member final : public ReplicatedLog {
     RoundTrip round_trip;
     LogIndex synced = 0;         // committed entries that it is known to have had on disk
     CatchUpAllowance allowance;  // outlasts a reign
+    bool is_rival = false;       // it has been, and the node's log says so
   };
 
   struct Answer {

@@ -152,7 +152,10 @@ struct Sender {
   Nanos sent_at = 0;
   std::optional<Nanos> echo;  // the receiver's last `sent_at`, plus the time since it arrived
   std::vector<NodeId> written_off;
-  MYELIN_FIELDS(epoch, incarnation, standing, disk_failed, promised, vote, commit, sent_at, echo, written_off)
+  Bytes history{};  // LogUser::history(), until it votes
+  MYELIN_FIELDS(epoch, incarnation, standing, disk_failed, promised, vote, commit, sent_at, echo, written_off,
+                history)
+  static constexpr std::size_t kFixedFields = 10;
 };
 
 using Body = std::variant<Prepare, Promise, Append, Status, Resign>;

@@ -26,6 +26,10 @@ class LogUser {
   virtual void restore(LogIndex next, ByteView snapshot) = 0;
   // For ReplicatedLog::receive on that node.
   virtual void send(NodeId to, Channel channel, Bytes message) = 0;
+  // The log takes committed entries for common ones. These two tell those of a copy that has gone its own
+  // way.
+  virtual Bytes history() const { return {}; }
+  virtual bool shares(ByteView /*history*/) const { return true; }
 };
 
 struct LogOptions {

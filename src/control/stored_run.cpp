@@ -6,6 +6,7 @@
 #include "consensus/replicated_log.h"
 #include "control/founding/describe_replica.h"
 #include "control/founding/generation_files.h"
+#include "control/founding/giving_up.h"
 #include "control/input_log/ledger.h"
 #include "protocol/checks.h"
 #include "store/chunks.h"
@@ -191,6 +192,11 @@ StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> dis
       state_->disks[index].replica.spoiled = log.spoiled[index];
       state_->disks[index].replica.given_up =
           if_readable([&] { return disks[index]->list(layout::given_up(run.id)); });
+      state_->disks[index].replica.undone =
+          if_readable([&] { return undone_generations(*disks[index], run.id); });
+      // The ledger may have gone past the commit mark.
+      state_->disks[index].replica.clocks = {ledger.clocks().starts,
+                                             std::min(own->commit, ledger.progress().entries)};
     }
     if (!outcome) continue;
     for (const auto& [module, confirmed] : outcome->confirmed) {

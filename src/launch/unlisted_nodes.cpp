@@ -6,6 +6,7 @@
 #include "client/cluster/node_poller.h"
 #include "client/cluster/roll_call.h"
 #include "launch/node_round.h"
+#include "store/layout.h"
 
 namespace myelin {
 
@@ -35,7 +36,22 @@ void retire_unlisted_nodes(const ClusterFile& cluster) {
     ++node;
   }
   if (peers.retired.empty()) return;
-  NodePoller(cluster.nodes, key).ask_all(peers);
+  NodePoller poller(cluster.nodes, key);
+  std::map<std::string, RunId> awaited;
+  for (const std::optional<msg::Occupancy>& answer : poller.ask_all(peers)) {
+    if (!answer) continue;
+    for (const std::string& name : answer->awaited) awaited[name] = answer->open_run;
+  }
+  for (const auto& [name, run] : awaited) {
+    std::erase(peers.retired, name);
+    fmt::print(
+        stderr,
+        "{0} is not retired, since it may have the only copy of the last ticks of run {1}. List it again "
+        "and bring it back. Only if it is gone for good, `resume` or `stop` that run with "
+        "`--without {0}`, and then type this command again\n",
+        name, layout::run_folder(run));
+  }
+  if (peers.retired.empty()) return;
   fmt::print(stderr, "retired, until a file that lists them is given to `myelin cluster up`: {}\n",
              fmt::join(peers.retired, ", "));
 }

@@ -7,7 +7,7 @@ namespace myelin {
 
 // Those that any of `listed` knows, and has not retired.
 std::vector<NodeSpec> unlisted_nodes(const std::vector<NodeSpec>& listed, const Bytes& key);
-// Has the nodes record that those which do not answer are gone for good.
+// Has the nodes record that those which do not answer are gone for good, unless a run waits for them.
 void retire_unlisted_nodes(const ClusterFile& cluster);
 
 }  // namespace myelin

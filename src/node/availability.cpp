@@ -14,11 +14,17 @@ constexpr Nanos kLongestPromise = 3 * kSecond;
 }  // namespace
 
 bool Availability::receive(Peer from, const Envelope& envelope) {
+  if (!is_client(from)) connected_.insert(from);
   if (const auto* request = std::get_if<msg::NodeRequest>(&envelope.message)) {
     MYELIN_WELL_FORMED(is_client(from));
     answer(from, envelope.run, *request);
   } else if (const auto* recruit = std::get_if<msg::Recruit>(&envelope.message)) {
     volunteer(envelope.run, recruit->contact);
+  } else if (std::holds_alternative<msg::StatusRequest>(envelope.message) && !is_client(from)) {
+    send(identity_.names[from], envelope.run, msg::Status{.cluster = added_and_connected()});
+  } else if (const auto* status = std::get_if<msg::Status>(&envelope.message);
+             status != nullptr && !is_client(from)) {
+    meet_those_of_the_run(status->cluster);
   } else {
     return false;
   }
@@ -37,7 +43,23 @@ bool Availability::can_answer(RunId run, const msg::NodeRequest& request) const 
   const bool may_find_a_run = current_.joining() && current_.participant() == nullptr &&
                               current_.occupant().kind == msg::Occupant::Kind::kNone && !host_.disk_hangs();
   const bool seeks_nodes = run != 0 && std::holds_alternative<msg::Enqueue>(request.content);
+  const auto* peers = std::get_if<msg::Peers>(&request.content);
+  if (peers != nullptr && !peers->retired.empty() && (may_find_a_run || !awaited_members())) return false;
   return !mark_.awaited() && !(may_find_a_run && seeks_nodes);
+}
+
+// Without a leader, no member can tell whether its log is the newest. Nothing while the log is being read.
+std::optional<std::vector<std::string>> Availability::awaited_members() const {
+  const Participant* participant = current_.participant();
+  if (participant == nullptr || participant->led() || current_.open_run() == 0)
+    return std::vector<std::string>();
+  msg::Status status;
+  participant->describe({}, status);
+  if (status.replica.silent()) return std::nullopt;
+  std::vector<std::string>& members = status.replica.members;
+  if (std::ranges::count(members, identity_.names[identity_.id]) == 0) members.clear();
+  for (const std::string& name : status.replica.written_off) std::erase(members, name);
+  return std::move(members);
 }
 
 void Availability::answer(Peer command, RunId run, const msg::NodeRequest& request) {
@@ -49,6 +71,7 @@ void Availability::answer(Peer command, RunId run, const msg::NodeRequest& reque
                  [&](const msg::Enqueue& asked) { place = asked; },
                  [&](const msg::Peers& peers) {
                    learn(peers);
+                   answer.awaited = retire(peers.retired);
                    if (const Participant* own = current_.participant())
                      answer.allotment = own->blueprint()->allotment;
                  },
@@ -100,6 +123,7 @@ void Availability::obey(Peer command, const msg::Drain& drain) {
 void Availability::disconnected(Peer peer) {
   queue_.disconnected(peer);
   deferred_.erase(peer);
+  connected_.erase(peer);
   if (peer == drainer_) drainer_.reset();
   follow_service();
 }
@@ -114,7 +138,16 @@ void Availability::learn(const msg::Peers& peers) {
   if (!peers.drained.empty()) drained_.insert(peers.drained);
   for (const std::string& name : drained_)
     peers_.set_retired(name, std::ranges::count(peers.listed, name, &NodeSpec::name) == 0);
-  for (const std::string& name : peers.retired) peers_.set_retired(name, true);
+}
+
+// The file may be an old one. Only `--without` gives up what a member alone may have.
+std::vector<std::string> Availability::retire(const std::vector<std::string>& names) {
+  if (names.empty()) return {};
+  const std::vector<std::string> members = awaited_members().value_or(names);
+  std::vector<std::string> kept;
+  for (const std::string& name : names)
+    std::ranges::count(members, name) > 0 ? kept.push_back(name) : peers_.set_retired(name, true);
+  return kept;
 }
 
 void Availability::volunteer(RunId run, const std::string& contact) {
@@ -140,7 +173,44 @@ Nanos Availability::poll() {
   for (const auto& [command, asked] : std::exchange(deferred_, {}))
     answer(command, asked.first, asked.second);
   follow_run();
-  return mark_.poll();
+  return std::min(mark_.poll(), ask_for_unknown_members());
+}
+
+// A node that has lost its disk has also forgotten the nodes that were added since its file was written.
+Nanos Availability::ask_for_unknown_members() {
+  constexpr Nanos kIntroductionGap = kSecond;
+  const Participant* participant = current_.participant();
+  if (participant == nullptr || !peers_.complete()) return kNever;
+  const auto name_of = [&](NodeId member) -> const std::string& {
+    return participant->blueprint()->nodes[member].name;
+  };
+  const auto is_unknown = [&](NodeId member) { return current_.is_unknown(member); };
+  if (std::ranges::none_of(participant->members(), is_unknown)) return kNever;
+  if (host_.now() < ask_at_) return ask_at_;
+  for (const NodeId member : participant->members())
+    send(name_of(member), participant->id(), msg::StatusRequest{.with_cluster = true});
+  return ask_at_ = host_.now() + kIntroductionGap;
+}
+
+// This node may have missed a retirement, so it vouches only for those that it hears.
+std::vector<NodeSpec> Availability::added_and_connected() const {
+  std::vector<NodeSpec> nodes;
+  for (const Peer peer : connected_) {
+    if (peers_.is_added(identity_.names[peer])) nodes.push_back(identity_.specs[peer]);
+  }
+  return nodes;
+}
+
+// The run knows which of them share a machine, and the other node has their present addresses.
+void Availability::meet_those_of_the_run(const std::vector<NodeSpec>& added) {
+  if (current_.participant() == nullptr) return;
+  const std::vector<NodeSpec>& roster = current_.participant()->blueprint()->nodes;
+  for (NodeSpec node : added) {
+    const auto in_run = std::ranges::find(roster, node.name, &NodeSpec::name);
+    if (in_run == roster.end()) continue;
+    node.machine = in_run->machine;
+    peers_.meet(node, roster);
+  }
 }
 
 void Availability::follow_run() {

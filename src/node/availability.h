@@ -33,7 +33,13 @@ class Availability {
   Service service() const;
   void follow_service();
   void follow_run();
+  Nanos ask_for_unknown_members();
+  std::vector<NodeSpec> added_and_connected() const;
+  void meet_those_of_the_run(const std::vector<NodeSpec>& added);
   void learn(const msg::Peers& peers);
+  // Returns those that it keeps.
+  std::vector<std::string> retire(const std::vector<std::string>& names);
+  std::optional<std::vector<std::string>> awaited_members() const;
   void volunteer(RunId run, const std::string& contact);
   void send(const std::string& name, RunId run, Message message);
   msg::Occupant occupant() const;
@@ -51,6 +57,8 @@ class Availability {
   RunId promised_to_ = 0;          // by volunteering
   Nanos promised_until_ = INT64_MIN;
   std::pair<RunId, std::size_t> nodes_met_;  // of the current run
+  std::set<Peer> connected_;  // nodes that have sent something since their last connection ended
+  Nanos ask_at_ = INT64_MIN;
 };
 
 }  // namespace myelin

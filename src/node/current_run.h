@@ -38,6 +38,9 @@ class CurrentRun {
   // The node then asks to leave a live run, leaves one that is over, and follows no invitation.
   void set_draining(bool draining) { refounding_.set_draining(draining_ = draining); }
 
+  // Of the run's nodes: the cluster has none of that name, as far as this one knows.
+  bool is_unknown(NodeId node) const { return run_host_->retired(node); }
+
  private:
   struct Asker {
     Peer peer;

@@ -118,6 +118,7 @@ class NodeActor final : public Node {
     if (current_.in(run) != nullptr) {
       participant->describe(request, status);
       status.replica.given_up = current_.tenure().given_up();
+      status.replica.undone = current_.tenure().undone();
     }
     host_.send(to, Channel::kUrgent, encode_envelope({run, std::move(status)}));
   }

@@ -35,6 +35,7 @@ Tenure::Tenure(Files& files, const std::shared_ptr<const Setup>& setup) : foundi
     const StoredRun run(setup, {&files});
     stored_ = run.progress();
     given_up_ = run.replica(0).given_up;
+    undone_ = run.replica(0).undone;
     // A stop may have been stored here without the members, whose log then does not have it.
     if (stored_.over()) ended_ = EndNotice::of(stored_, foundings_);
   } catch (const RunError& error) {

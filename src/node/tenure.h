@@ -24,7 +24,9 @@ class Tenure {
   // It was ended without this node, whose log does not say so yet.
   bool missed_end(const Progress& heard) const;
   const EndNotice& ended() const { return ended_.value(); }
-  const std::vector<std::string>& given_up() const { return given_up_; }  // as in ReplicaState
+  // As in ReplicaState.
+  const std::vector<std::string>& given_up() const { return given_up_; }
+  const std::vector<std::uint32_t>& undone() const { return undone_; }
 
  private:
   const Progress& newest(const Progress& heard) const {
@@ -35,6 +37,7 @@ class Tenure {
   std::vector<Founding> foundings_;
   std::optional<EndNotice> ended_;
   std::vector<std::string> given_up_;
+  std::vector<std::uint32_t> undone_;
 };
 
 }  // namespace myelin

@@ -283,6 +283,7 @@ void check_progress(const Setup& setup, const Progress& progress) {
   const Totals& totals = progress.totals;
   MYELIN_WELL_FORMED(progress.phase <= Phase::kFailed && is_origin(progress.origin) &&
                      is_tick(progress.leased));
+  MYELIN_WELL_FORMED(is_tick(progress.overdue.to) && is_tick(progress.overdue.reached));
   MYELIN_WELL_FORMED(is_tick(progress.ahead) && is_tick(progress.savable_ahead) && is_tick(progress.failing));
   MYELIN_WELL_FORMED(is_in_run(progress.hold) && is_in_run(progress.end) && is_in_run(progress.saved));
   MYELIN_WELL_FORMED(progress.sealed.size() == setup.model.sensors.size() &&

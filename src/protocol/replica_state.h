@@ -8,6 +8,20 @@
 
 namespace myelin {
 
+// The last clocks that a log's committed entries have begun. Each is drawn at random, so they tell a run from
+// a copy of it that was resumed.
+struct ClockHistory {
+  struct Start {
+    std::int64_t entry = 0;
+    std::uint64_t clock = 0;
+    MYELIN_FIELDS(entry, clock)
+    bool operator==(const Start&) const = default;
+  };
+  std::vector<Start> starts;
+  std::int64_t entries = 0;  // from the first start up to here, none is left out
+  MYELIN_FIELDS(starts, entries)
+};
+
 struct ReplicaState {
   enum class Log : std::uint8_t {
     kSilent,   // it has not answered, or cannot tell yet, or cannot read its disk
@@ -46,9 +60,11 @@ struct ReplicaState {
   std::vector<Founding> foundings{};  // of its setup, without the sealed marks
   std::uint64_t clock = 0;            // under which it has saved the ticks from `hold` on
   Tick hold = 0;
+  ClockHistory clocks{};
+  std::vector<std::uint32_t> undone{};  // the generations that `reclaim --undo` has taken back on its disk
   MYELIN_FIELDS(log, generation, founded, entries, saved, over, position, commit, epoch, epoch_start, members,
                 predecessors, written_off, saved_at_end, sealed_at_end, readable, given_up, over_at_end,
-                voting, spoiled, foundings, clock, hold)
+                voting, spoiled, foundings, clock, hold, clocks, undone)
 
   bool silent() const { return log == Log::kSilent; }
   bool has_log() const { return log > Log::kNone; }

@@ -88,8 +88,10 @@ struct Occupancy {
   // It takes part in that run and knows of no end. After a restart, only members can tell if it goes on.
   RunId open_run = 0;
   std::uint32_t nodes_known = 0;  // grows when it is told of an added one
+  // Of Peers::retired, those that it has not retired: they may have the only copy of its run's last entries.
+  std::vector<std::string> awaited;
   MYELIN_FIELDS(serial, occupant, last_ticket, service, departure, allotment, waiting, service_is_stored,
-                storing_error, disk_trouble, open_run, nodes_known)
+                storing_error, disk_trouble, open_run, nodes_known, awaited)
 };
 
 // --- Between nodes.

@@ -80,6 +80,14 @@ struct Newcomer {
 // A run that keeps real time saves within so many ticks.
 inline constexpr Tick kHealthySavingLag = 200;
 
+// Ticks that were already late when their clock ended.
+struct Overdue {
+  Tick to = 0;       // the unsaved ones before this were
+  Tick reached = 0;  // by that clock, at least
+  MYELIN_FIELDS(to, reached)
+  bool operator==(const Overdue&) const = default;
+};
+
 struct Progress {
   std::int64_t entries = 0;  // applied so far: of two Progress, the one with more is newer
   Phase phase = Phase::kPreparing;
@@ -109,9 +117,10 @@ struct Progress {
   Tick savable_ahead = 0;
   Tick failing =
       kMaxTick;  // in lock-step: the first tick that a module is known to fail in, under this clock
+  Overdue overdue;
   MYELIN_FIELDS(entries, phase, clock, origin, hold, end, saved, sealed, lateness_us, totals, failure,
                 last_digests, former_members, reopening, upkeep, newcomer, draining, leased, inputs, ahead,
-                savable_ahead, failing)
+                savable_ahead, failing, overdue)
   static constexpr std::size_t kFixedFields = 19;
 
   bool is_draining(NodeId node) const { return std::ranges::count(draining, node) > 0; }

@@ -18,6 +18,12 @@ Pacer::Gate Pacer::gate(Nanos now, Tick step) const {
 
 std::int64_t Pacer::lateness_us(Tick tick, Nanos now) const {
   if (!options_.paced || tick >= view_.end) return kUntimed;
+  const std::int64_t late_us = lateness_since_resume_us(tick, now);
+  if (tick >= view_.overdue.to) return late_us;
+  return std::max(late_us, (view_.overdue.reached - tick - 1) * kTickLength / kMicrosecond);
+}
+
+std::int64_t Pacer::lateness_since_resume_us(Tick tick, Nanos now) const {
   // The last clock had sealed up to `hold`. A run that was on time only repeats what it had finished then.
   if (tick < view_.hold)
     return view_.resumed_late ? (view_.hold - tick) * kTickLength / kMicrosecond : kUntimed;

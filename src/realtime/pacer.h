@@ -21,6 +21,8 @@ class Pacer {
   std::int64_t lateness_us(Tick tick, Nanos now) const;
 
  private:
+  std::int64_t lateness_since_resume_us(Tick tick, Nanos now) const;
+
   const RunOptions& options_;
   const RunView& view_;
 };

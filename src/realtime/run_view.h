@@ -25,6 +25,7 @@ struct RunView {
   Tick saved = 0;
   Tick stepped = 0;           // the end of a step or of the run, if that is saved in a stub
   bool resumed_late = false;  // the ticks before `hold` were overdue when the last clock ended
+  Overdue overdue;
 
   bool has_clock = false;
   Nanos clock_offset = 0;  // from this machine's clock to the run's
@@ -43,6 +44,7 @@ inline RunView::RunView(const RunContext& context, std::shared_ptr<const Placeme
       // Once the saved mark has come close, the ticks before it show the lateness.
       resumed_late(context.logged_saved < hold &&
                    (context.logged_saved + kHealthySavingLag < hold || context.progress.lateness_us > 0)),
+      overdue(context.progress.overdue),
       has_clock(context.has_clock()),
       clock_offset(context.clock.time(0)),
       placement(std::move(placed)),

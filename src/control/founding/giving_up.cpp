@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/text.h"
 #include "control/founding/generation_files.h"
 #include "control/founding/horizon.h"
 #include "control/founding/lineage.h"
@@ -19,8 +20,10 @@ void set_aside(Files& files, const std::string& path, const auto& generation) {
   files.rename(path, fmt::format("{}{}{}", path, kGivenUpInfix, generation));
 }
 
+std::string undone_marks(RunId run) { return layout::run_folder(run) + "/undone"; }
+
 std::string undone_mark(RunId run, std::uint32_t generation) {
-  return fmt::format("{}/undone/{}", layout::run_folder(run), generation);
+  return fmt::format("{}/{}", undone_marks(run), generation);
 }
 
 bool has_passed_the_horizon(Files& files, const Setup& setup, std::span<const Tick> sealed) {
@@ -168,6 +171,14 @@ ReplicaState require_replica(Files& files, RunId run) {
 
 bool was_undone(Files& files, RunId run, std::uint32_t generation) {
   return files.exists(undone_mark(run, generation));
+}
+
+std::vector<std::uint32_t> undone_generations(Files& files, RunId run) {
+  std::vector<std::uint32_t> generations;
+  for (const std::string& name : files.list(undone_marks(run))) {
+    if (const auto generation = parse_number<std::uint32_t>(name)) generations.push_back(*generation);
+  }
+  return generations;
 }
 
 Tick computed_since(Files& files, const Setup& own, const Founding& founding) {

@@ -28,6 +28,7 @@ Tick computed_since(Files& files, const Setup& own, const Founding& founding);
 // first. The disk gives no ticks up to them again.
 void set_aside_all_since(Files& files, const Setup& own, std::span<const Founding> undone);
 bool was_undone(Files& files, RunId run, std::uint32_t generation);
+std::vector<std::uint32_t> undone_generations(Files& files, RunId run);
 // Gives that setup to a disk whose own is lost or cannot be read, after the same. If it has also lost all
 // that shows which foundings it has seen, its ticks are set aside, and it counts as an empty disk.
 void replace_lost_setup(Files& files, const Setup& setup, ByteView its_file);

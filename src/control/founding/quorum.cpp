@@ -274,7 +274,7 @@ class QuorumCheck {
     if (result_.generation == 0 ||
         std::ranges::count(log.foundings, result_.generation, &Founding::generation) > 0)
       return false;
-    if (has_rival_history(log, newest().foundings)) return true;
+    if (has_rival_history(log, newest().foundings) || has_undone(log, newest().foundings)) return true;
     // A founding that gave nothing up has marked two members of the log that it went on from.
     const Founding kept = inherited(newest().foundings, log.generation, result_.generation);
     const auto went_on_unmarked = [&](const std::string& name) {

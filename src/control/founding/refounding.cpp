@@ -54,6 +54,7 @@ class Planner {
           (!known_ || found->known->entries > known_->entries))
         known_ = found->known;
       newest_ = std::max({newest_, found->roster.generation, found->replica.generation});
+      for (const std::uint32_t undone : found->replica.undone) newest_ = std::max(newest_, undone);
     }
     // Every node begins with an empty log.
     if (best_ && best_->position.end == 0 && known_ && known_->entries > 0) best_.reset();
@@ -174,6 +175,7 @@ class Planner {
   }
 
   // The other generations that the folder or a node knows of, if each of their nodes answers or is named.
+  // And those that the operator has undone.
   std::vector<std::uint32_t> overruled_by(std::span<const Founding> ancestors) const {
     const auto is_accounted_for = [&](const NodeSpec& node) {
       const auto replica = std::ranges::find(replicas_, node.name, &Replica::node);
@@ -184,6 +186,8 @@ class Planner {
       if (!std::ranges::all_of(roster.nodes, is_accounted_for)) continue;
       for (const Founding& founding : roster.foundings) known.insert(founding.generation);
     }
+    for (const auto& [name, replica] : replicas_)
+      known.insert(replica->undone.begin(), replica->undone.end());
     for (const Founding& founding : ancestors) known.erase(founding.generation);
     return {known.begin(), known.end()};
   }
@@ -516,6 +520,8 @@ bool can_elect(std::span<const Replica> nodes, const Quorum& quorum, std::uint32
   std::size_t with_log = 0;
   for (const auto& [name, replica] : nodes) {
     generation = std::max({generation, replica->generation, replica->founded});
+    // A backup may still have such a generation, which would outrank the run until a founding overrules it.
+    for (const std::uint32_t undone : replica->undone) generation = std::max(generation, undone);
     if (replica->silent() || std::ranges::count(quorum.members, name) == 0) continue;
     ++answering;
     with_log += replica->has_log() && replica->generation == quorum.generation ? 1 : 0;

@@ -8,6 +8,14 @@ bool has_own_marks(const ReplicaState& log) {
   return log.has_log() && log.generation == log.founded && log.clock != 0 && log.entries <= log.end();
 }
 
+// Among the entries that both know, `one` has begun a clock that `other` has not.
+bool has_a_clock_of_its_own(const ClockHistory& one, const ClockHistory& other) {
+  return !other.starts.empty() && std::ranges::any_of(one.starts, [&](const ClockHistory::Start& start) {
+    return start.entry >= other.starts.front().entry && start.entry < std::min(one.entries, other.entries) &&
+           std::ranges::count(other.starts, start) == 0;
+  });
+}
+
 }  // namespace
 
 Founding shared_history(std::span<const Founding> one, std::span<const Founding> other) {
@@ -30,7 +38,20 @@ bool has_rival_history(const ReplicaState& node, std::span<const Founding> other
          node.saved > shared_history(node.foundings, other).saved;
 }
 
+bool has_undone(const ReplicaState& node, std::span<const Founding> other) {
+  return std::ranges::any_of(other, [&](const Founding& founding) {
+    return std::ranges::count(node.undone, founding.generation) > 0 && node.saved > founding.saved &&
+           std::ranges::count(node.foundings, founding.generation, &Founding::generation) == 0;
+  });
+}
+
+bool have_parted(const ClockHistory& one, const ClockHistory& other) {
+  return has_a_clock_of_its_own(one, other) || has_a_clock_of_its_own(other, one);
+}
+
 bool have_parted(const ReplicaState& one, const ReplicaState& other) {
+  if (have_parted(one.clocks, other.clocks)) return true;
+  // Earlier releases kept only the last clock.
   return has_own_marks(one) && has_own_marks(other) && one.clock != other.clock &&
          std::max(one.hold, other.hold) < std::min(one.saved, other.saved);
 }

@@ -11,8 +11,11 @@ Founding shared_history(std::span<const Founding> one, std::span<const Founding>
 // Whether the node has saved ticks that the other history lacks, under a complete founding which that
 // neither descends from nor overrules. No founding of that history can have given them up.
 bool has_rival_history(const ReplicaState& node, std::span<const Founding> other);
-// Of two logs of one generation: whether they have saved the same tick under different clocks, as when one is
-// from a copy of the cluster that was resumed.
+// Whether the node has saved ticks that one of those foundings gave up, and `reclaim --undo` brought back.
+bool has_undone(const ReplicaState& node, std::span<const Founding> other);
+// Of two logs of one generation: whether they went on from a common past under different clocks, as when one
+// is from a copy of the cluster that was resumed.
+bool have_parted(const ClockHistory& one, const ClockHistory& other);
 bool have_parted(const ReplicaState& one, const ReplicaState& other);
 // Whether the later one's clock began past the other's end, so that nothing shows that it went on from there.
 bool may_have_parted(const ReplicaState& ended, const ReplicaState& later);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/founding/describe_replica.h"
+#include "control/founding/rivals.h"
 #include "control/notes.h"
 #include "platform/discard.h"
 #include "store/layout.h"
@@ -89,15 +90,28 @@ void InputLogMember::send(NodeId to, Channel channel, Bytes message) {
   context_.send(to, msg::Consensus{std::move(message)}, channel);
 }
 
+bool InputLogMember::shares(ByteView history) const {
+  return !have_parted(decode<ClockHistory>(history), ledger_.clocks());
+}
+
 void InputLogMember::receive(NodeId from, msg::Reports& reports) {
-  if (seat_) seat_->coordinator.receive(from, reports);
+  if (!seat_) return;
+  // A leader that slept with another member is not deposed, so it takes the time from a node that stayed
+  // awake. That node's report comes before the answer which would set its clock back.
+  constexpr Nanos kTimeToHearAll = 3 * kSecond;
+  notice_suspend();
+  if (context_.now - kTimeToHearAll < woke_at_) context_.catch_up_with_clock(reports.reports.front().reading);
+  seat_->coordinator.receive(from, reports);
 }
 
 // By the clock that it had, a follower would vouch for late samples, or take over and set the run back. It
 // learns the time anew, as after a restart.
 void InputLogMember::notice_suspend() {
   const Nanos since_boot = ticks_->since_boot();
-  if (suspends_.slept(since_boot, ticks_->now()) > 0) context_.note_suspend();
+  if (suspends_.slept(since_boot, ticks_->now()) > 0) {
+    woke_at_ = context_.now;
+    context_.note_suspend();
+  }
   if (seat_ && log_->leadership() == 0) context_.doubt_clock();
 }
 
@@ -225,6 +239,7 @@ void InputLogMember::describe(const msg::StatusRequest& request, msg::Status& st
     status.replica = context_.led() && !status.progress.over()
                          ? describe_replica(*context_.run, *log, nullptr, status.progress)
                          : describer_.describe(*context_.run, *log, ledger_.progress(), status.progress);
+    status.replica.clocks = ledger_.clocks();
     status.replica.voting = seat_ && log_->voting();
   }
   // A reader must tell the holders that no leader reaches which of their ticks are saved.

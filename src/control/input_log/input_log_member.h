@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/codec.h"
 #include "control/coordinator.h"
 #include "control/founding/describe_replica.h"
 #include "control/health/patience.h"
@@ -62,6 +63,8 @@ class InputLogMember final : private LogUser {
   void apply(LogIndex index, ByteView entry) override;
   void restore(LogIndex next, ByteView snapshot) override;
   void send(NodeId to, Channel channel, Bytes message) override;
+  Bytes history() const override { return encode(ledger_.clocks()); }
+  bool shares(ByteView history) const override;
 
   void notice_suspend();
   void follow_membership();
@@ -85,6 +88,7 @@ class InputLogMember final : private LogUser {
   std::size_t bytes_since_snapshot_ = 0;
   const std::shared_ptr<TickHost> ticks_ = context_.host.tick_host();
   SuspendMeter suspends_{*ticks_};
+  Nanos woke_at_ = INT64_MIN;
   Patience backoff_;
   Nanos patience_ = 0;
   Nanos stepping_until_ = INT64_MIN;  // as far as a lock-step robot's last seal or waiting step suggests

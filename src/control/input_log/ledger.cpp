@@ -16,6 +16,7 @@ constexpr std::size_t kMostKeptValues = 1 << 24;
 constexpr std::size_t kMostOldInterventions = 1 << 16;
 constexpr std::size_t kMostAncientInterventions = 1 << 12;
 constexpr std::size_t kMostNotes = 1 << 12;
+constexpr std::size_t kMostClocks = 64;  // they are in every status of a member
 
 struct Snapshot {
   Progress progress;
@@ -32,8 +33,9 @@ struct Snapshot {
   std::vector<OldOutcomes> old_outcomes;
   std::vector<msg::LoggedNote> notes;
   std::vector<std::vector<msg::Fingerprint>> outcomes;
+  std::vector<ClockHistory::Start> clocks;
   MYELIN_FIELDS(progress, placement, samples, halved_outcomes, usage, timed_until, compared, standings,
-                noted_members, interventions, backlogs, old_outcomes, notes, outcomes)
+                noted_members, interventions, backlogs, old_outcomes, notes, outcomes, clocks)
 };
 
 void check_snapshot(const Setup& setup, const Snapshot& snapshot) {
@@ -136,13 +138,29 @@ void Ledger::take(const entry::Lease& lease) {
   progress_.failing = std::min(progress_.failing, lease.failing);
 }
 
+// The last saved tick's lateness shows how far the clock had come, and no later tick was finished before it.
+void Ledger::note_overdue() {
+  const Tick late =
+      std::clamp<std::int64_t>(progress_.lateness_us / (kTickLength / kMicrosecond), 0, kMaxTick);
+  const Tick reached = std::min(progress_.saved + late, kMaxTick);
+  const Tick to = std::min(reached, progress_.end);
+  Overdue& overdue = progress_.overdue;
+  if (progress_.saved <= progress_.hold || to <= progress_.saved) return;
+  // Otherwise that lateness is still the earlier clock's.
+  if (overdue.to < progress_.saved || reached > overdue.reached)
+    overdue = {std::max(overdue.to, to), reached};
+}
+
 void Ledger::take(const entry::Prepare& prepare) {
+  note_overdue();
   progress_.failing = kMaxTick;
   progress_.reopening |= progress_.over();
   progress_.former_members.clear();
   progress_.phase = Phase::kPreparing;
   progress_.failure.clear();
   progress_.clock = prepare.clock;
+  if (clocks_.size() >= kMostClocks) clocks_.erase(clocks_.begin());
+  clocks_.push_back({progress_.entries - 1, prepare.clock});
   progress_.end = std::max(prepare.end, progress_.saved);
   progress_.hold = progress_.saved;
   timed_until_ = 0;
@@ -315,6 +333,7 @@ msg::PlacementChanges Ledger::placement_since(std::int64_t version) const {
 }
 
 void Ledger::take(const entry::Stop& /*stop*/) {
+  note_overdue();
   progress_.end = progress_.saved;
   progress_.phase = Phase::kFinished;
 }
@@ -349,7 +368,7 @@ Bytes Ledger::snapshot() const {
   Snapshot snapshot{progress_,      placement_,     {},        {},
                     usage_,         timed_until_,   compared_, standings_,
                     noted_members_, interventions_, backlogs_, old_outcomes_,
-                    notes_,         outcomes_};
+                    notes_,         outcomes_,      clocks_};
   for (std::size_t sensor = 0; const SampleWindow& source : samples_) {
     const Feed feed = feed_of(setup_.model.sensors[sensor++]);
     snapshot.samples.push_back({0, source.from(), source.to(), feed.encode(source.since(source.from()))});
@@ -386,6 +405,7 @@ void Ledger::restore(ByteView bytes) {
   add_nodes(*with_all_nodes_);  // the run may have gained some since
   noted_members_ = std::move(snapshot.noted_members);
   notes_ = std::move(snapshot.notes);
+  clocks_ = std::move(snapshot.clocks);
 }
 
 }  // namespace myelin

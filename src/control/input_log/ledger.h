@@ -6,6 +6,7 @@
 #include "control/input_log/intervention_book.h"
 #include "control/input_log/old_outcomes.h"
 #include "control/input_log/sample_window.h"
+#include "protocol/replica_state.h"
 #include "protocol/run_context.h"
 
 namespace myelin {
@@ -62,6 +63,8 @@ class Ledger {
   // The newest few thousand.
   const std::vector<msg::LoggedNote>& notes() const { return notes_; }
 
+  ClockHistory clocks() const { return {clocks_, progress_.entries}; }
+
   // By holder, the last saved mark for which its copy was compared.
   using ComparedDigests = std::map<NodeId, SavedDigest>;
   const ComparedDigests& compared(ModuleId module) const { return compared_[module]; }
@@ -77,6 +80,7 @@ class Ledger {
   void drop_saved(SampleWindow& ticks) const;
   void note_outcomes(const entry::Seal& seal);
   void forget_outcomes(std::uint32_t sensor);
+  void note_overdue();
   void take(const entry::Prepare& prepare);
   void take(const entry::Start& start);
   void take(const entry::Seal& seal);
@@ -106,6 +110,7 @@ class Ledger {
   std::vector<NodeStanding> standings_;
   std::vector<NodeId> noted_members_;
   std::vector<msg::LoggedNote> notes_;
+  std::vector<ClockHistory::Start> clocks_;
 };
 
 }  // namespace myelin

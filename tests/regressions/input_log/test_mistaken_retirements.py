@@ -1,4 +1,4 @@
-"""`cluster up` retires a sound member, since it is given a file that lacks it while that machine is off."""
+"""`cluster up` is given a file that lacks a sound member, while that machine is off."""
 
 import os
 import shutil
@@ -9,11 +9,9 @@ from commands import ENDLESS, attempt, await_verified, kill
 from harness import wait_until
 from lab import Lab
 from stale_nodes import begin_on_first_three
-from verdict import BrokenPromise, promise
+from verdict import promise
 
 pytestmark = pytest.mark.race  # the seats and the holders have to stay where they began
-
-UNSEEN = pytest.mark.xfail(strict=False, raises=BrokenPromise, reason="no disk shows that the backup is old")
 
 
 def save_ticks(cli, count):
@@ -21,9 +19,7 @@ def save_ticks(cli, count):
     return cli.wait_for_saved("run", saved + count)["saved_ticks"]
 
 
-@pytest.mark.parametrize(
-    "backup_is_older", [True, pytest.param(False, marks=UNSEEN)], ids=["older", "as old"]
-)
+@pytest.mark.parametrize("backup_is_older", [True, False], ids=["older", "as old"])
 def test_a_plain_stop_beside_an_old_disk_keeps_what_a_retired_member_has(cli, backup_is_older):
     lab = Lab(cli, 4)
     lab.relist(0, 1, 2)

@@ -4,14 +4,12 @@ import shutil
 
 import pytest
 from small_models import rover_ring
-from verdict import BrokenPromise, promise
-
-UNSEEN = pytest.mark.xfail(raises=BrokenPromise, strict=True, reason="it passes for a continuation")
+from verdict import promise
 
 
 @pytest.mark.parametrize(
     "ends",
-    [(1100, 1200), (1100, 5000), (4000, 5000), pytest.param((3000, 5000), marks=UNSEEN)],
+    [(1100, 1200), (1100, 5000), (4000, 5000), (3000, 5000)],
     ids=["shorter", "longer", "resumed past the end", "resumed at the end"],
 )
 def test_a_backup_that_was_resumed_overrules_no_two_disks(cli, ends):

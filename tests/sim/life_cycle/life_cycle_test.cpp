@@ -217,5 +217,122 @@ TEST_P(LifeCycle, AMemberThatForgetsAForkBeforeItsFirstLeaderIsBroughtBack) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LifeCycle, testing::Range(0, 8));
 
+// Disks and cluster files that are older than the run. There are three machines, of which n2 leads at first.
+class OldDisks : public testing::TestWithParam<int> {
+ protected:
+  static constexpr Tick kEnd = 1'000'000;
+
+  OldDisks() {
+    spdlog::set_level(spdlog::level::off);
+    spdlog::cfg::load_env_levels();
+  }
+
+  static Scenario draw(std::uint64_t seed) {
+    Scenario scenario = draw_scenario(seed, Mode::kStorm);
+    myelin::Setup setup = *scenario.setup;
+    setup.options.first_tick = 0;
+    setup.options.end = kEnd;
+    setup.options.paced = true;
+    std::ranges::fill(setup.options.sensor_modes, SensorMode::kLive);
+    setup.nodes.resize(3);
+    for (NodeId node = 0; NodeSpec & spec : setup.nodes) spec.machine = node++;
+    setup.plan.members = {2, 1, 0};
+    std::ranges::fill(setup.plan.homes, Homes{0, 2});
+    scenario.setup = std::make_shared<const myelin::Setup>(std::move(setup));
+    return scenario;
+  }
+
+  Tick save_on(Tick ticks) {
+    const Tick goal = site.view().progress().saved + ticks;
+    EXPECT_TRUE(world.run_until([&] { return site.view().progress().saved >= goal; }, 30 * kSecond));
+    return goal;
+  }
+  std::vector<Disk> switch_off() {
+    site.end_command();
+    std::vector<Disk> images;
+    for (NodeId machine = 0; machine < 3; ++machine) {
+      world[machine].lose_power();
+      images.push_back(world[machine].files());
+    }
+    return images;
+  }
+  void start_from(const std::vector<Disk>& images) {
+    switch_off();
+    for (NodeId machine = 0; const Disk& image : images) world[machine++].files() = image;
+    for (const NodeId machine : site.listed()) site.start(machine);
+  }
+  std::map<std::pair<StreamId, std::int64_t>, Bytes> record() {
+    std::map<std::pair<StreamId, std::int64_t>, Bytes> items;
+    site.read_everything([&](StreamId stream, std::int64_t position, ByteView item) {
+      items[{stream, position}] = Bytes(item.begin(), item.end());
+    });
+    return items;
+  }
+
+  Site site{static_cast<std::uint64_t>(GetParam()), draw(GetParam())};
+  World& world = site.world();
+};
+
+TEST_P(OldDisks, AnEmptiedMemberCatchesUpWithALeaderThatItsFileLacks) {
+  for (const NodeId machine : {0, 1}) {
+    site.own_files[machine] = {0, 1};
+    site.start(machine);
+  }
+  site.introduce();
+  site.found(100);
+  ASSERT_EQ(site.view().leader(), 2U);
+  world[1].lose_power();
+  world[1].files() = Disk(world);
+  site.start(1);
+  world.run_for(10 * kSecond);
+  EXPECT_EQ(site.verify(), "");
+  site.found(0);
+  world[0].lose_power();
+  ASSERT_TRUE(world.run_until([&] { return site.view().known(); }, kSecond));
+  save_on(1000);
+}
+
+TEST_P(OldDisks, AFileThatLacksAMemberOfAHaltedRunDoesNotRetireIt) {
+  site.found(100);
+  world[1].lose_power();
+  const Disk backup = world[0].files().durable();
+  const Tick saved = save_on(1000);
+  const std::vector<Disk> images = switch_off();
+  for (const NodeId machine : site.listed()) site.own_files[machine] = site.listed();
+  site.remove_without_restarts(2);
+  start_from({backup, images[1]});
+  site.introduce({"n2"});
+  EXPECT_THROW(site.stop(), RunError);
+  site.list(2);
+  EXPECT_GE(site.stop().saved, saved);
+}
+
+TEST_P(OldDisks, ABackupThatWasResumedReplacesNoOtherLog) {
+  site.folder().options.end = 320;
+  site.found(320);
+  site.await_end();
+  world.run_for(kSecond);
+  const std::vector<Disk> backups = switch_off();
+  std::vector<std::vector<Disk>> histories;
+  for (const std::vector<Tick>& ends : {std::vector<Tick>{640, 960}, {640}}) {
+    start_from(backups);
+    for (const Tick end : ends) site.extend(end, end);
+    world.run_for(kSecond);
+    histories.push_back(switch_off());
+  }
+  start_from(histories[1]);
+  const auto before = record();
+
+  start_from({histories[0][0], histories[1][1], histories[1][2]});
+  world.run_for(10 * kSecond);
+  EXPECT_THAT(site.verify(), testing::HasSubstr("two histories"));
+  const std::vector<Disk> images = switch_off();
+  start_from({Disk(world), images[1], images[2]});
+  world.run_for(10 * kSecond);
+  EXPECT_TRUE(record() == before);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OldDisks, testing::Range(0, 3));
+
 }  // namespace
 }  // namespace myelin::sim

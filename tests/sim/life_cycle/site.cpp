@@ -81,10 +81,10 @@ std::string Site::name_of(NodeId machine) { return fmt::format("n{}", machine); 
 
 NodeId Site::machine_of(NodeId node) const { return machine_named(setup_->nodes[node].name); }
 
-std::vector<NodeSpec> Site::specs() const {
+std::vector<NodeSpec> Site::specs_of(const std::vector<NodeId>& machines) const {
   std::vector<NodeSpec> nodes;
-  nodes.reserve(listed_.size());
-  for (const NodeId machine : listed_)
+  nodes.reserve(machines.size());
+  for (const NodeId machine : machines)
     nodes.push_back({.name = name_of(machine),
                      .host = fmt::format("127.0.0.{}", 2 + hosts_[machine]),  // needs no name server
                      .port = static_cast<std::uint16_t>(7000 + machine),
@@ -97,7 +97,7 @@ std::vector<NodeSpec> Site::specs() const {
 void Site::start(NodeId machine) {
   if (machine == broken || off.contains(machine)) return;
   Setup file;
-  for (const NodeSpec& spec : specs())
+  for (const NodeSpec& spec : specs_of(own_files.contains(machine) ? own_files[machine] : listed_))
     file.nodes.insert(file.nodes.begin() + world_.random().between(0, std::ssize(file.nodes)), spec);
   NodeIdentity identity{.threads = 2, .specs = file.nodes};
   for (const NodeSpec& node : file.nodes) identity.names.push_back(node.name);
@@ -108,7 +108,16 @@ void Site::start(NodeId machine) {
   });
 }
 
+void Site::introduce(std::vector<std::string> retired) {
+  connect(stored_);
+  const Bytes request =
+      encode_envelope({stored_.id, msg::NodeRequest{1, msg::Peers{specs(), "", std::move(retired)}}});
+  for (const NodeId machine : listed_) command_.send(machine, Channel::kUrgent, request);
+  world_.run_for(kSecond);
+}
+
 void Site::roll() {
+  own_files.clear();
   for (const NodeId machine : listed_) {
     start(machine);
     world_.run_for(world_.random().spread(1, 500) * kMillisecond);
@@ -222,6 +231,7 @@ std::optional<Refounding> Site::refound(Intent intent, Nanos time) {
   }));
   if (!world_.run_until([&] { return refounder.done(); }, time)) return std::nullopt;
   const Refounding& plan = refounder.result();
+  if (!plan.overlooked.empty()) throw RunError("the file lacks " + plan.overlooked.front().name);
   if (time == kSitePatience && plan.needed.empty() && plan.roster.generation > stored_.generation) {
     plan.roster.put_into(stored_);
   }

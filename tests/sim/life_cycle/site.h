@@ -24,7 +24,7 @@ class Site {
 
   World& world() { return world_; }
   const std::vector<NodeId>& listed() const { return listed_; }
-  // With the present file, in an order of its own.
+  // With the present file or the one that it keeps, in an order of its own.
   void start(NodeId machine);
   // These four edit the file, and then restart the nodes one by one. The first does nothing once no machine
   // is left.
@@ -47,8 +47,13 @@ class Site {
   // It stays in the file, but does not start.
   NodeId broken = kNoNode;
   std::set<NodeId> off;  // likewise
+  // By machine: the machines of an earlier file, with which it starts until the nodes are next restarted.
+  std::map<NodeId, std::vector<NodeId>> own_files;
+  // Tells the nodes of the present file, as `cluster up` does, and has them retire those.
+  void introduce(std::vector<std::string> retired = {});
   // The listed machines, as the nodes of a new run.
-  std::vector<NodeSpec> specs() const;
+  std::vector<NodeSpec> specs() const { return specs_of(listed_); }
+  std::vector<NodeSpec> specs_of(const std::vector<NodeId>& machines) const;
   // The last command's run, with the cluster's outsiders, and the machine of one of its nodes.
   const std::shared_ptr<const Setup>& setup() const { return setup_; }
   NodeId machine_of(NodeId node) const;

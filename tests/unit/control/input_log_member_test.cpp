@@ -123,6 +123,38 @@ TEST(InputLogMember, ThatFollowsForgetsTheClockInASuspend) {
   EXPECT_TRUE(node.context.clock.knows(1));
 }
 
+TEST(InputLogMember, ThatSleptAndStillLeadsTakesTheTimeFromANodeThatStayedAwake) {
+  std::array<testing::LoneNode, 2> nodes;
+  RunContext& context = nodes[0].context;
+  RunContext followers(nodes[1].context.host, 1, context.run);
+  for (testing::LoneNode& node : nodes)
+    found_log(node.files(), layout::input_log(context.run->id), context.run->id, context.run->plan.members);
+  InputLogMember leader(context, true);
+  InputLogMember follower(followers, true);
+  const auto deliver = [&](NodeId from, InputLogMember& to) {
+    for (auto& [peer, message] : std::exchange(nodes[from].sent, {})) {
+      if (auto* consensus = std::get_if<msg::Consensus>(&message); consensus != nullptr && peer == 1 - from)
+        to.receive(from, *consensus);
+    }
+  };
+  for (int turn = 0; turn < 100; ++turn) {
+    nodes[0].run_for(kMillisecond, [&] { deliver(1, leader), leader.poll(); });
+    nodes[1].run_for(kMillisecond, [&] { followers.update_now(), deliver(0, follower), follower.poll(); });
+  }
+  ASSERT_TRUE(context.has_clock());
+  const auto step_at_a_report_that_is_ahead = [&] {
+    const Nanos before = context.run_time();
+    msg::Reports reports;
+    reports.reports.push_back({.reading = {context.progress.clock, before + 2 * kSecond}});
+    reports.reports.front().usage.node = 2;
+    leader.receive(2, reports);
+    return context.run_time() - before;
+  };
+  EXPECT_EQ(step_at_a_report_that_is_ahead(), 0);
+  nodes[0].suspended = 2 * kSecond;
+  EXPECT_EQ(step_at_a_report_that_is_ahead(), 2 * kSecond);
+}
+
 TEST(InputLogMember, ThatSleptAsLeaderDoubtsTheClockOnlyIfItIsSoonDeposed) {
   const auto knows_it_once_deposed = [](Nanos after) {
     RunClock clock;

@@ -114,6 +114,23 @@ TEST_F(LedgerTest, AResumePlaysTheSealedTicksBeforeItTakesLiveInput) {
   EXPECT_EQ(std::tuple(progress.saved, progress.end), std::tuple(32, 32));
 }
 
+TEST_F(LedgerTest, KnowsWhichTicksWereOverdueThroughAStopAndAShorterResume) {
+  apply({saved(0, 32), entry::Prepare{2, 1000}, entry::Start{0, 1000}});
+  EXPECT_EQ(progress.overdue, Overdue());
+  Save late = saved(32, 64);
+  late.lateness_us = MostlyNarrow(32, 2'000'000);
+  apply({late, entry::Stop{}, entry::Prepare{3, 100}});
+  EXPECT_EQ(progress.overdue, (Overdue{1000, 2064}));  // the old clock had no later ticks to pace
+}
+
+TEST_F(LedgerTest, ItsClocksOutlastASnapshot) {
+  apply({entry::Stop{}, entry::Prepare{2, 500}});
+  Ledger restored(setup);
+  restored.restore(ledger.snapshot());
+  EXPECT_EQ(restored.clocks().starts, (std::vector<ClockHistory::Start>{{0, 1}, {3, 2}}));
+  EXPECT_EQ(restored.clocks().entries, 4);
+}
+
 TEST_F(LedgerTest, AResumedClockBeginsWhereEverySensorIsOpenIfTheDelaysAllow) {
   myelin::Setup two = setup;
   two.model.sensors.push_back(two.model.sensors[0]);  // with a delay of 20

@@ -302,6 +302,35 @@ TEST_F(QuorumTest, OneLogWhoseClockBeganPastTheEndOfBothOthersOverrulesNeither) 
   EXPECT_FALSE(weighed({{"a", longer}, {"b", longer}, {"c", shorter}}).rivals);
 }
 
+TEST_F(QuorumTest, ALogIsNoContinuationUnlessItHasBegunTheSameClocks) {
+  ReplicaState shorter = ended(50);
+  ReplicaState longer = ended(90);
+  const auto are_rivals = [&](std::vector<ClockHistory::Start> of_shorter,
+                              std::vector<ClockHistory::Start> of_longer) {
+    shorter.clocks = {std::move(of_shorter), 50};
+    longer.clocks = {std::move(of_longer), 90};
+    return weighed({{"a", longer}, {"b", shorter}, {"c", shorter}}).rivals;
+  };
+  EXPECT_FALSE(are_rivals({{0, 1}, {20, 2}}, {{0, 1}, {20, 2}, {50, 4}}));
+  // A copy was resumed as far as the original, and then again.
+  EXPECT_TRUE(are_rivals({{0, 1}, {20, 2}}, {{0, 1}, {20, 3}, {50, 4}}));
+  // The original went on under its first clock.
+  EXPECT_TRUE(are_rivals({{0, 1}}, {{0, 1}, {20, 3}, {60, 4}}));
+  // The first clocks are forgotten, or are an earlier release's.
+  EXPECT_FALSE(are_rivals({{0, 1}, {20, 2}}, {{20, 2}, {50, 4}}));
+  EXPECT_FALSE(are_rivals({}, {{0, 1}, {50, 4}}));
+}
+
+TEST_F(QuorumTest, AGenerationThatWasUndoneIsARivalOfTheTicksThatCameBack) {
+  const ReplicaState backup = founded_as(2, 51, {"a", "b", "c"});
+  ReplicaState reclaimed = ended(500);
+  reclaimed.undone = {2};
+  EXPECT_TRUE(weighed({{"a", reclaimed}, {"b", backup}, {"c", backup}}).rivals);
+  reclaimed = founded_as(2, 60, {"a", "b", "c"});  // it had nothing to lose, and has followed again
+  reclaimed.undone = {2};
+  EXPECT_FALSE(weighed({{"a", reclaimed}, {"b", backup}, {"c", backup}}).rivals);
+}
+
 TEST_F(QuorumTest, AHistoryThatTheOperatorHasOverruledIsNoRival) {
   const ReplicaState given_up = founded_as(2, 500, {"d", "e", "f"});
   for (const std::int64_t entries : {51, 60}) {

@@ -8,6 +8,7 @@
 #include "control/founding/generation_files.h"
 #include "control/founding/giving_up.h"
 #include "control/founding/lineage.h"
+#include "control/founding/reclaiming.h"
 #include "protocol/entries.h"
 #include "sim/world/world.h"
 #include "store/layout.h"
@@ -276,6 +277,20 @@ TEST_F(FoundingAnew, AFoundingOverrulesAGenerationOnlyIfItsAbsentNodesAreNamed) 
   EXPECT_EQ(plan(Intent::kStop, {0, 1, 2}).order.value().roster.foundings.back().overruled, std::vector{7U});
   setup.nodes[3].unlisted = true;
   EXPECT_TRUE(plan(Intent::kStop, {0, 1, 2}).order.value().roster.foundings.back().overruled.empty());
+}
+
+TEST_F(FoundingAnew, TheResumeAfterAnUndoOverrulesTheGenerationThatABackupMayStillHave) {
+  setup.model.sensors.clear();  // which would take a founding anyway
+  const myelin::Setup before = setup;
+  for (const NodeId node : setup.plan.members) write_setup(world[node].files(), setup.id, setup_file(setup));
+  stop({0, 1, 2});
+  const std::uint32_t undone = setup.generation;
+  for (const NodeId node : setup.plan.members) undo_founding(world[node].files(), setup, undone);
+  setup = before;
+  folder = {};
+  const msg::Roster roster = plan(Intent::kResume, {0, 1, 2}).order.value().roster;
+  EXPECT_GT(roster.generation, undone);
+  EXPECT_EQ(roster.foundings.back().overruled, std::vector{undone});
 }
 
 TEST_F(FoundingAnew, AHaltedRunsMemberThatTheCommandHasNotHeardOfMustBeNamed) {

@@ -54,6 +54,15 @@ TEST_F(TimekeeperTest, AResumePlaysSealedTicksAsLateOnlyIfTheRunWasBehind) {
   EXPECT_EQ(lateness_us(59, -5000), kUntimed);
 }
 
+TEST_F(TimekeeperTest, ATickThatWasOverdueAtAStopIsNoLessLateUnderTheNextClock) {
+  view.overdue = {.to = 10, .reached = 2010};
+  timekeeper.finished(9, 11, {}, view);
+  Block block;
+  timekeeper.stamp(block);
+  EXPECT_EQ(block.lateness_us.at(9), 2'000'000);
+  EXPECT_LT(block.lateness_us.at(10), 0);
+}
+
 TEST_F(TimekeeperTest, ASuspendCountsOnceWhetherTheViewHasItYetOrNot) {
   view.clock = 1;
   const auto lateness_us = [&] {

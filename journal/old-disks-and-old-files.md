@@ -1,0 +1,57 @@
+# Old disks and old files
+
+Six losses and wrong answers were open after the fixes of 0.4.0, and one case had failed once without a trace. Most had one cause: something old passed for something new, and nothing on the disks told them apart.
+All figures are from a machine with 32 cores at a load of 60 to 120.
+
+## An emptied member that never caught up
+
+`emptied_node_gives_up_an_added_member` had once waited 90 s for `verify`. Its first half passed 19 of 19 times. By reading, it needed the added member to lead: the emptied node knew that one neither from its file nor from its disk.
+With the lead moved by short pauses, it failed in the one run of three in which the added member led. No data was lost, and `verify` was right. The runs that passed were unsound too, since two of the three members could not talk.
+
+| Option | Verdict |
+|---|---|
+| Meet every node of the run's setup | It would undo each retirement, since a setup keeps its former nodes |
+| Take all additions from any member | A member that missed a retirement would spread it |
+| Take the added nodes that another member is connected to | Chosen. It costs two messages a second while a member is unknown |
+
+## A backup that was resumed
+
+A copy of a run has its id and generation. Only the last clocks were compared, which fails if the copy was resumed twice. A log now keeps its last 64 clocks with their entries, and two logs that differ there have parted.
+The list is in the ledger and not in `Progress`, which goes into every bulletin.
+
+The test of this used a local run, where a command looks at the disks before any node starts. On a cluster the nodes elect a leader first, and **the copy's log overwrote the other two**, whatever the commands would have said
+(`tried_backup_takes_a_clusters_log_over`). So a member sends its clocks until it votes, and those that differ ignore each other. Voters send nothing more than before.
+Left: a run keeps no list until this release resumes it.
+
+## An old file that retires a member
+
+Beside a backup that is as old as the other log, the disks cannot show the loss. An earlier try made every founding ask for `--without`, and broke the replacement of machines. The mistake is earlier: `cluster up` took a missing name for the operator's word.
+A member now refuses to retire another while their run has no leader, and the command names `--without`. That also explains the wait that a retirement was promised to end, and never did.
+Left: nodes that are restarted with an old file, after they have had the new one, retire the member by that.
+
+## An undo that a backup took back
+
+The undone generation had the highest number. Ignoring it in the rule for readers would not do, since nodes, clients and the repair each follow the highest. So the next `resume` founds a higher one that overrules it, and all of them then do the right thing unchanged.
+Until then the two are rivals, and readers refuse.
+
+## Overdue ticks without sensors
+
+The last saved tick's lateness is a true lower bound for the old clock. It is now a field of its own, which changes what is reported and nothing that is paced. A stop in a stall after a punctual tick still shows nothing.
+
+## Two members that sleep together
+
+The leader kept its clock, since nobody deposed it. For 3 s after waking it now catches up with any node that reports. Before: 5,725 ticks came over 1.5 s late and were no overruns. After: the case holds.
+
+## An older offer in the log
+
+It failed in 3 of 12 runs, by one tick in about 20,000. Three times the offer was one tick early, so I doubted the rule that sends a sample for a later tick on a slow network, which would vary. With 300 short connections the shift was 1 to 3 ticks, always for a connection's first offer.
+The first round trip includes the handshake. It no longer counts for that rule. A robot on a slow network may have its samples refused until its second answer.
+
+## Two zones beside a stalled disk
+
+Nothing was changed. The case held in 12 of 12 runs, after 7 of 7 before, and has lost its mark.
+
+## Still open: a lost history under a surviving command
+
+It takes two disks from backups. Having `run` found the log anew whenever a holder is late after a power cut would close it, but `run` would then fail in ordinary outages in which it now waits: a founding gives up after 10 s without a member.
+The better place is the returning holder. A chunk past the mark for which the log has compared its copy should not be served until its last digest has matched a save.
