@@ -9,6 +9,7 @@ namespace myelin::sim {
 
 void RunLife::write_cluster_file() {
   std::ofstream(home_ / "cluster.toml") << cluster_file_text(site_.specs(), "key");
+  files_.push_back(site_.listed());
 }
 
 // So those with a seat in the input log come first, as a rule.
@@ -155,6 +156,7 @@ void RunLife::set_back(NodeId machine) {
 }
 
 void RunLife::give_up(NodeId machine) {
+  any_loss_ = true;
   note("loss: given up", Site::name_of(machine));
   turn_off(victim_ = machine);
   written_off_ = true;
@@ -162,6 +164,7 @@ void RunLife::give_up(NodeId machine) {
 
 // Or once more that of the last one, if that has not been made good.
 void RunLife::lose_data(NodeId machine) {
+  any_loss_ = true;
   if (victim_ == kNoNode) victim_ = machine;
   if (std::ranges::count(retired_, victim_) > 0) return;
   const std::string name = Site::name_of(victim_);

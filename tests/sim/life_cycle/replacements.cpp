@@ -2,6 +2,7 @@
 #include "client/connection.h"
 #include "launch/added_nodes.h"
 #include "launch/drain.h"
+#include "launch/unlisted_nodes.h"
 #include "sim/cluster/violation.h"
 #include "sim/life_cycle/run_life.h"
 
@@ -9,9 +10,15 @@ namespace myelin::sim {
 
 void RunLife::cluster_up() {
   write_cluster_file();
-  report("cluster up", {},
-         terminal_.run([&] { offer_added_nodes(read_cluster_file(home_ / "cluster.toml")); },
-                       {.kill = 120 * kSecond}));
+  const auto command = [&] {
+    const ClusterFile cluster = read_cluster_file(home_ / "cluster.toml");
+    if (has_slips_) {
+      introduce_nodes(cluster);
+      retire_unlisted_nodes(cluster);
+    }
+    offer_added_nodes(cluster);
+  };
+  report("cluster up", {}, terminal_.run(command, {.kill = 120 * kSecond}));
 }
 
 void RunLife::put_into_service(NodeId machine) {
@@ -31,6 +38,7 @@ void RunLife::drain(NodeId machine) {
       machine == victim_ || random().chance(0.2))
     return put_into_service(machine);
   note("a drained machine is removed", name);
+  if (has_slips_) site_.own_files.try_emplace(removed_.emplace_back(machine), site_.listed());
   site_.remove_without_restarts(machine);
   cluster_up();
 }
@@ -84,6 +92,9 @@ void RunLife::replace_machines() {
       world_.after(random().spread(1, 3000) * kMillisecond, [this] { shuffle_power(); });
     if (random().chance(0.8)) {
       note("a machine is added without restarts");
+      for (const NodeId machine : site_.listed()) {
+        if (has_slips_ && random().chance(0.7)) site_.own_files.try_emplace(machine, site_.listed());
+      }
       site_.add_without_restarts();
       cluster_up();
     }

@@ -45,7 +45,8 @@ Scenario empty_cluster(std::uint64_t seed) {
 RunLife::RunLife(std::uint64_t seed, Tally& tally)
     : tally_(tally),
       has_zones_(has_zones(seed)),
-      replaces_machines_(seed / 1'000'000 == 50),
+      has_slips_(seed / 1'000'000 == 51),
+      replaces_machines_(seed / 1'000'000 == 50 || has_slips_),
       site_(seed, empty_cluster(seed)),
       home_(fs::temp_directory_path() / fmt::format("myelin-sim-{:010}-{}", getpid(), seed)) {
   fs::create_directories(home_);
@@ -84,9 +85,12 @@ void RunLife::live() {
     tend_follower();
     if (has_zones_ && random().chance(0.3)) random().chance(0.5) ? turn_zone_off() : lose_zone();
     if (replaces_machines_ && random().chance(0.25)) replace_machines();
+    if (has_slips_) slip();
     take_step();
+    if (has_slips_) check_nothing_set_aside();
   }
   finish();
+  if (has_slips_ && random().chance(0.5)) delete_in_progress();
 }
 
 void RunLife::kill_once_begun() {
@@ -215,6 +219,10 @@ void RunLife::finish() {
   calm_ = true;
   written_off_ = false;
   turn_all_on();
+  if (has_slips_) {
+    world_.run_for(kSecond);
+    cluster_up();
+  }
   stop_forks();
   const Path folder = any_folder();
   const auto read_all = [&] { return read(folder, given_, false, kUndisturbed); };

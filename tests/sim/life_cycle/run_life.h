@@ -78,12 +78,22 @@ class RunLife {
   void drain(NodeId machine);
   void put_into_service(NodeId machine);
 
+  // slips.cpp
+  void slip();
+  void use_old_file();
+  void bring_former_machine_back();
+  void fail_reads();
+  void crash_between_writes(NodeId machine);
+  void check_nothing_set_aside();
+  void delete_in_progress();
+
   // zone_mishaps.cpp
   void turn_zone_off();
   void lose_zone();
 
   Tally& tally_;
   const bool has_zones_;
+  const bool has_slips_;
   const bool replaces_machines_;
   Site site_;
   World& world_ = site_.world();
@@ -103,6 +113,9 @@ class RunLife {
   NodeId victim_ = kNoNode;   // its data is lost, until `verify` has passed
   bool written_off_ = false;  // by the operator, who says so with --without
   std::vector<NodeId> retired_;
+  bool any_loss_ = false;
+  std::vector<std::vector<NodeId>> files_;  // every version of the cluster file
+  std::vector<NodeId> removed_;             // after a drain
   std::map<NodeId, Disk> backups_;
   std::map<NodeId, std::string> printed_logs_;
   bool calm_ = false;  // nothing more is switched off

@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 
+#include "cli/delete_command.h"
 #include "cli/fork_command.h"
 #include "cli/gather_command.h"
 #include "cli/run_commands.h"
@@ -245,7 +246,7 @@ Terminal::Exit Terminal::run(const std::function<void()>& command, const Interru
 Terminal::Exit Terminal::run(std::vector<std::string> words, const Interruptions& interruptions) {
   CLI::App app;
   for (const auto add : {add_run_command, add_resume_command, add_stop_command, add_verify_command,
-                         add_gather_command, add_fork_command})
+                         add_gather_command, add_fork_command, add_delete_command})
     add(app);
   std::ranges::reverse(words);
   return run([&] { app.parse(words); }, interruptions);
