@@ -67,6 +67,9 @@ void add_machine_options(CLI::App& command, MachineOptions& options) {
   command.add_flag_callback(
       "--even", [&options] { options.fill = Fill::kEven; },
       "Give every node its share of the work, even where fuller nodes would be faster");
+  command.add_flag(
+      "--full", options.full,
+      "Fill a cluster's nodes to three quarters, and not half: for machines that keep their speed");
   command.add_option("--split", options.split, "Into how many parts to cut modules (default: auto)")
       ->type_name("auto|off|[MODULE=]N,...")
       ->delimiter(',')
@@ -144,6 +147,7 @@ PlanOptions plan_options(const MachineOptions& options, const std::vector<NodeSp
   PlanOptions plan{.fill = options.fill, .most_computing = options.compute_nodes.value_or(kNoNode)};
   if (options.cluster.empty()) plan.one_way_ms = 0;
   if (const auto usual = usual_conditions(nodes)) plan.one_way_ms = usual->round_trip_ms / 2;
+  plan.headroom = !options.full && !options.cluster.empty();
   if (options.round_trip) plan.one_way_ms = static_cast<double>(*options.round_trip) / kMillisecond / 2;
   plan.one_way_ms += static_cast<double>(options.added_delay()) / kMillisecond;
   return plan;

@@ -20,6 +20,7 @@ struct MachineOptions {
   unsigned copies = 2;
   bool auto_copies = false;  // as in RunOptions
   Fill fill = Fill::kFitted;
+  bool full = false;                      // without headroom
   std::vector<std::string> split;         // as given
   std::optional<unsigned> compute_nodes;  // the most that may compute
   std::vector<Part> parts;                // in place of that, if any

@@ -52,7 +52,7 @@ std::vector<std::vector<Trip>> trips_of(const std::vector<Presence>& roll,
 }
 
 // By node: a round trip, such that a pair's is about the mean of its ends'. 0 for a node without any.
-std::vector<float> fit_round_trips(const std::vector<std::vector<Trip>>& trips, Nanos RoundTrips::* which) {
+std::vector<float> fit_round_trips(const std::vector<std::vector<Trip>>& trips, Nanos RoundTrips::*which) {
   std::vector<float> fitted(trips.size());
   for (int round = 0; round < kFittingRounds; ++round) {
     const std::vector<float> before = fitted;
@@ -104,6 +104,7 @@ float take_survey(const std::vector<Presence>& roll, std::vector<NodeSpec>& node
     if (roll[node].survey) {
       nodes[node].memory = static_cast<double>(std::max<std::int64_t>(0, roll[node].survey->memory));
       nodes[node].free_disk = static_cast<double>(std::max<std::int64_t>(0, roll[node].survey->free_disk));
+      nodes[node].conditions.lost_before = std::fmin(std::fmax(roll[node].survey->lost_before, 0.F), 1.F);
     }
     Conditions& conditions = nodes[node].conditions;
     conditions.from_command_ms = milliseconds(roll[node].round_trip);

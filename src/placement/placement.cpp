@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <functional>
 #include <future>
 #include <numeric>
@@ -30,6 +31,10 @@ constexpr double kHighStrain = 0.9;
 constexpr double kAmpleLoad = 2.0 / 3;
 // This leaves less, but lets a node hold a whole cluster of tight loops. See journal/slices.md.
 constexpr double kHighestLoad = 3.0 / 4;
+// With headroom, nodes get more than this only to leave that share of all as spares. A machine that has a
+// third of its time stolen then still keeps up. See journal/bad-weather.md.
+constexpr double kRoomyLoad = 1.0 / 2;
+constexpr double kShareOfSpares = 1.0 / 3;
 // A node is bad if it adds this much more to a loop than the median one. Such machines also stall, which the
 // pace does not show, so up to a quarter are spared whatever it says. See journal/choosing-machines.md.
 constexpr double kBadHopMs = 0.25;
@@ -217,7 +222,9 @@ class Planner {
     for (std::future<Draft>& future : fuller_drafts) {
       const bool chatty =
           best.messages > (usual_conditions(problem_.nodes) ? 1 : problem_.copies) * kMessageBudget;
-      if (!chatty && best.strain <= kHighStrain) break;
+      const bool lacks_spares = nodes_in(best.homes).size() > 2 * pairs_beside_spares() &&
+                                problem_.options.headroom && answering_.size() >= 2 * kFewestPairsForSpare;
+      if (!chatty && !lacks_spares && best.strain <= kHighStrain) break;
       Draft fuller = future.get();
       const double allowed = least_strain > 1
                                  ? std::min(kAsQuick * least_strain, 1 + kAsLate * (least_strain - 1))
@@ -246,9 +253,12 @@ class Planner {
   std::vector<std::vector<Pair>> fewer_nodes(std::vector<Pair> pairs) const {
     std::vector<std::vector<Pair>> choices;
     if (problem_.options.fill == Fill::kEven || pinned()) return choices;
-    for (const double load : {kAmpleLoad, kHighestLoad}) {
-      while (pairs.size() > 1 && choices.size() < kMostFullerDrafts) {
-        std::size_t count = evenly_filled(pairs.size() * 3 / 4);
+    const bool headroom = problem_.options.headroom;
+    for (const double load : {kRoomyLoad, kAmpleLoad, kHighestLoad}) {
+      if (load == kRoomyLoad && !headroom) continue;
+      const std::size_t fewest = headroom && load > kRoomyLoad ? pairs_beside_spares() : 1;
+      while (pairs.size() > fewest && choices.size() < kMostFullerDrafts) {
+        std::size_t count = std::max(evenly_filled(pairs.size() * 3 / 4), fewest);
         while (count < pairs.size() && !have_room(std::span(pairs).first(count), peak_work(), load)) ++count;
         if (count == pairs.size()) break;
         pairs.resize(count);
@@ -256,6 +266,11 @@ class Planner {
       }
     }
     return choices;
+  }
+
+  std::size_t pairs_beside_spares() const {
+    const double computing = (1 - kShareOfSpares) * static_cast<double>(answering_.size());
+    return std::max<std::size_t>(std::lround(computing / 2), 1);
   }
 
   // Without the worst pairs, as far as the others have room for the usual work, and for a peak that all could

@@ -22,6 +22,8 @@ struct PlanOptions {
   double one_way_ms = 0.8;                // between two usual nodes
   std::size_t most_computing = SIZE_MAX;  // nodes, apart from those that modules are pinned to
   std::uint32_t departures = 2;  // as in Plan. Searches take this number, and a plan then gets the best
+  // For machines that may turn bad: nodes stay half empty, and some idle, as far as there are enough.
+  bool headroom = false;
 };
 
 // Throws InputError with fewer than three machines.

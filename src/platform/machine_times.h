@@ -1,6 +1,7 @@
 // What a node's machine has done since the node's process began. Only differences mean anything.
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "base/types.h"
@@ -15,7 +16,8 @@ void add_change(Totals& sum, const Totals& before, const Totals& after) {
     ((get<I>(sum.fields()) =
           word(get<I>(sum.fields())) + word(get<I>(after.fields())) - word(get<I>(before.fields()))),
      ...);
-  }(std::make_index_sequence<std::tuple_size_v<decltype(sum.fields())>>());
+  }
+  (std::make_index_sequence<std::tuple_size_v<decltype(sum.fields())>>());
 }
 
 // How well the machine serves the compute threads. It is renewed ten times a second.
@@ -30,7 +32,17 @@ struct MachineTimes {
   Nanos stolen = 0;            // by the hypervisor, from all of `cores`
   std::uint32_t core_set = 0;  // the same for nodes that share those cores, or 0
   std::uint32_t pinned = 0;    // compute threads that have a core to themselves
-  MYELIN_FIELDS(at, cores, awake, ran, waking, wakings, stolen, core_set, pinned)
+  Nanos missed = 0;            // of the time in which threads had no work: what they would have lost
+  MYELIN_FIELDS(at, cores, awake, ran, waking, wakings, stolen, core_set, pinned, missed)
+
+  // Of a difference: the share of the compute threads' time that they could not have used.
+  double lost_share(unsigned threads) const {
+    constexpr double kSoundWaking = 100 * kMicrosecond;
+    const auto real = [](std::int64_t number) { return static_cast<double>(number); };
+    const double lost = std::max(real(awake) - real(ran), 0.0) +
+                        std::max(real(waking) - real(wakings) * kSoundWaking, 0.0) + real(missed);
+    return std::clamp(lost / (real(at) * threads), 0.0, 1.0);
+  }
 
   MachineTimes operator-(const MachineTimes& earlier) const {
     MachineTimes change;

@@ -20,6 +20,8 @@ constexpr bool is_client(Peer peer) { return peer >= kFirstClient; }
 // Of waiting jobs, the one with the least rank goes first. One of this rank gives way to all other threads.
 inline constexpr std::int64_t kAside = INT64_MAX;
 
+inline constexpr Nanos kIdleProbesLast = 400 * kMillisecond;
+
 // What one compute thread does, over and over. If a call throws, the process ends.
 class TickWorker {
  public:
@@ -67,6 +69,9 @@ class TickHost {
   virtual void wake(unsigned threads) = 0;
   // Nothing waits for this compute thread, so it may give its core to one that something does wait for.
   virtual void offer_core(unsigned /*thread*/) {}
+  // For kIdleProbesLast, compute threads that have no work wake now and then, to see how soon they would get
+  // a core. See MachineTimes::missed.
+  virtual void probe_idle_threads() {}
   // The core that the calling thread is on, if the host has such things.
   virtual std::optional<unsigned> core() { return std::nullopt; }
   // Moves it to any other core than these, and says whether it may use one.

@@ -20,10 +20,12 @@ struct Conditions {
   float wake_ms = 0;          // nine in ten sleeping threads begin less late
   float stolen = 0;           // the share of its time that its host gave to others
   float from_command_ms = 0;  // the round trip from the machine that started the run, as its sensors do
-  MYELIN_FIELDS(round_trip_ms, tail_ms, wake_ms, stolen, from_command_ms)
-  static constexpr std::array kFigures = {&Conditions::round_trip_ms, &Conditions::tail_ms,
-                                          &Conditions::wake_ms, &Conditions::stolen,
-                                          &Conditions::from_command_ms};
+  float lost_before = 0;      // the share of its time that it lost in the last minutes of earlier runs
+  MYELIN_FIELDS(round_trip_ms, tail_ms, wake_ms, stolen, from_command_ms, lost_before)
+  static constexpr std::size_t kFixedFields = 5;
+  static constexpr std::array kFigures = {&Conditions::round_trip_ms,   &Conditions::tail_ms,
+                                          &Conditions::wake_ms,         &Conditions::stolen,
+                                          &Conditions::from_command_ms, &Conditions::lost_before};
 
   bool measured() const { return round_trip_ms > 0; }
 };

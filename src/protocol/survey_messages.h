@@ -29,7 +29,8 @@ struct NodeSurvey {
   std::vector<RoundTrips> peers;
   std::int64_t memory = 0;     // the bytes that the node may use, or 0 if that is not known
   std::int64_t free_disk = 0;  // likewise
-  MYELIN_FIELDS(probe, peers, memory, free_disk)
+  float lost_before = 0;       // as in Conditions
+  MYELIN_FIELDS(probe, peers, memory, free_disk, lost_before)
 };
 
 namespace msg {

@@ -6,7 +6,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cerrno>
 #include <chrono>
+#include <utility>
 
 namespace myelin::posix {
 namespace {
@@ -15,6 +18,17 @@ constexpr unsigned kWakingCountBits = 16;
 
 std::uint64_t waking_at(Nanos time) {
   return (static_cast<std::uint64_t>(time / kMicrosecond) << kWakingCountBits) - 1;
+}
+
+// Of all of a node's idle threads together. That takes about 0.3% of a core.
+constexpr Nanos kProbeGap = 4 * kMillisecond;
+
+// The share of moments at which a thread finds its core taken is the share of time that it would lose. A
+// sound machine is never as late as a time slice, which is what a taken core is waited for.
+Nanos missed_in(Nanos time, Nanos lateness) {
+  constexpr Nanos kSound = 250 * kMicrosecond;
+  constexpr Nanos kTaken = 650 * kMicrosecond;
+  return std::min(time, kSecond) * (std::clamp(lateness, kSound, kTaken) - kSound) / (kTaken - kSound);
 }
 
 }  // namespace
@@ -50,6 +64,7 @@ void ComputeThreads::serve(Member& self) {
     if (worker && worker->take()) {
       worker->work();
       worker->finish();
+      self.has_worked = true;
     } else if (!worker || !worker->expects_task() || !spin(seen)) {
       sleep(self, seen);
     }
@@ -76,6 +91,11 @@ void ComputeThreads::offer_core(unsigned thread) {
   yields.spend(now, monotonic_now());
 }
 
+void ComputeThreads::probe_while_idle() {
+  probes_until_ = monotonic_now() + kIdleProbesLast;
+  wake(members_.size());
+}
+
 bool ComputeThreads::spin(std::uint32_t rings_seen) const {
   constexpr std::chrono::microseconds kLongest{200};
   const auto until = std::chrono::steady_clock::now() + kLongest;
@@ -84,12 +104,20 @@ bool ComputeThreads::spin(std::uint32_t rings_seen) const {
 }
 
 void ComputeThreads::sleep(Member& self, std::uint32_t rings_seen) {
-  self.awake += monotonic_now();
+  const Nanos began = monotonic_now();
+  self.awake += began;
+  // A thread that has tasks tells of itself, and is spared the timer.
+  const bool probes = !std::exchange(self.has_worked, false) && began < probes_until_;
+  const Nanos gap = kProbeGap * std::min<Nanos>(std::ssize(members_), kSecond / 10 / kProbeGap);
+  const timespec limit{0, gap};
   ++sleepers_;
-  const bool slept = ::syscall(SYS_futex, &rings_, FUTEX_WAIT_PRIVATE, rings_seen, nullptr) == 0;
+  const bool slept =
+      ::syscall(SYS_futex, &rings_, FUTEX_WAIT_PRIVATE, rings_seen, probes ? &limit : nullptr) == 0;
+  const bool timed_out = !slept && errno == ETIMEDOUT;
   --sleepers_;
   const Nanos now = monotonic_now();
   self.awake -= now;
+  if (timed_out) self.missed += missed_in(now - began, now - began - gap);
   if (!slept) return;
   waking_ += waking_at(now);
   ++self.wakings;
@@ -101,6 +129,7 @@ void ComputeThreads::add_times(MachineTimes& times) const {
     const Nanos awake = member.awake;
     times.awake += awake < 0 ? awake + monotonic_now() : awake;
     times.wakings += member.wakings;
+    times.missed += member.missed;
   }
   // Those that have been called and do not run yet count as waking now.
   const std::uint64_t sum = waking_;

@@ -22,6 +22,7 @@ class ComputeThreads {
   void work_for(TickActor* actor);
   void wake(unsigned threads);
   void offer_core(unsigned thread);
+  void probe_while_idle();
   // Waits for the tasks under way.
   void stop();
   // These two are for any thread.
@@ -37,6 +38,8 @@ class ComputeThreads {
     // While it sleeps, the time that it has been awake. Otherwise that less the present, which is negative.
     std::atomic<Nanos> awake = 0;
     std::atomic<std::int64_t> wakings = 0;
+    std::atomic<Nanos> missed = 0;
+    bool has_worked = false;  // since it last woke
   };
 
   void serve(Member& self);
@@ -48,6 +51,7 @@ class ComputeThreads {
   const bool pinned_;
   std::atomic<std::uint32_t> held_to_cores_ = 0;
   std::atomic<bool> stopping_ = false;
+  std::atomic<Nanos> probes_until_ = 0;
   alignas(64) std::atomic<std::uint32_t> rings_ = 0;
   std::atomic<unsigned> sleepers_ = 0;
   // A call cannot know whom it wakes, but the sum of the delays is that of the wakings' times less that of

@@ -40,6 +40,7 @@ class TickLoop final : public TickHost {
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override;
   Nanos now() override { return monotonic_now(); }
   Nanos since_boot() override { return read_clock(CLOCK_BOOTTIME); }
+  void probe_idle_threads() override { compute_threads_.probe_while_idle(); }
   void offer_core(unsigned thread) override { compute_threads_.offer_core(thread); }
   std::optional<unsigned> core() override { return present_core(); }
   bool move_off(std::span<const unsigned> cores) override { return leave_cores(cores); }

@@ -389,13 +389,14 @@ TEST(Placement, LeavesNodesWithLongRoundTripsAsSpares) {
 
 // Of 40 surveyed nodes, for 40 modules of that many cores whose loops have plenty of time.
 std::set<NodeId> computing_nodes(const std::vector<NodeSpec>& nodes, float cores, unsigned delay = 40,
-                                 double one_way_ms = 1.7) {
+                                 double one_way_ms = 1.7, bool headroom = false) {
   Model model = equal_modules(40);
   for (ModuleId module = 0; module < 40; ++module) connect(model, module, (module + 1) % 40, delay);
   const Costs costs{.phases = {{}}, .modules = std::vector(40, ModuleCost{cores, {cores}})};
   std::set<NodeId> used;
   for (const Homes& homes :
-       plan_placement(model, Wiring(model), costs, nodes, 2, {.one_way_ms = one_way_ms}).homes)
+       plan_placement(model, Wiring(model), costs, nodes, 2, {.one_way_ms = one_way_ms, .headroom = headroom})
+           .homes)
     used.insert(homes.begin(), homes.end());
   return used;
 }
@@ -409,6 +410,27 @@ TEST(Placement, SparesBadNodesUnlessTheWorkNeedsThem) {
     EXPECT_EQ(computing_nodes(nodes, 2.5F).size(), 40);
   }
   EXPECT_EQ(computing_nodes(uneven_nodes(40, 1.2F), 1.4F).size(), 40);
+}
+
+TEST(Placement, SpendsAQuickerEngineOnHeadroomAndKeepsSpares) {
+  const std::vector<NodeSpec> nodes = uneven_nodes(40, 1.2F);
+  const auto count = [&](float cores, bool headroom) {
+    return computing_nodes(nodes, cores, 1, 4, headroom).size();
+  };
+  EXPECT_EQ(count(1.4F, true), 26) << "a third stay spares";
+  EXPECT_GE(count(0.9F, true), 24);
+  EXPECT_LE(count(0.9F, false), 16);
+  EXPECT_GE(count(0.3F, true), 16) << "at most half full";
+  EXPECT_EQ(computing_nodes(nodes, 1.4F, 40, 1.7, true).size(), 26)
+      << "also where nothing else asks for fewer";
+  EXPECT_EQ(computing_nodes(nodes, 2.5F, 40, 1.7, true).size(), 40) << "but the work comes first";
+}
+
+TEST(Placement, SparesMachinesThatLostTheirTimeInEarlierRuns) {
+  std::vector<NodeSpec> nodes = uneven_nodes(40, 1.2F);
+  const std::set<NodeId> before = computing_nodes(nodes, 1.4F, 40, 1.7, true);
+  nodes[*before.begin()].conditions.lost_before = 0.2;
+  EXPECT_FALSE(computing_nodes(nodes, 1.4F, 40, 1.7, true).contains(*before.begin()));
 }
 
 TEST(Placement, DoesNotCrowdTheBestNodesForTightLoops) {
