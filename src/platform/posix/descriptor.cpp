@@ -81,6 +81,20 @@ void Descriptor::write(ByteView bytes) {
   }
 }
 
+void Descriptor::write_gently(ByteView bytes) {
+  while (!bytes.empty()) {
+    const std::size_t piece = std::min(bytes.size(), kMostBytesAtOnce);
+    write(bytes.first(piece));
+    bytes = bytes.subspan(piece);
+    if (dirty_bytes_ < kMostBytesAtOnce) continue;
+    dirty_bytes_ = 0;
+    // The wait takes an error that the sync would then not see.
+    if (::sync_file_range(number_, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) != 0 &&
+        errno != ENOSYS)
+      fail("write");
+  }
+}
+
 void Descriptor::start_writeback() {
   ::sync_file_range(number_, 0, 0, SYNC_FILE_RANGE_WRITE);
   dirty_bytes_ = 0;

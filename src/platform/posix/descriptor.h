@@ -18,6 +18,9 @@ class Descriptor {
 
   Bytes read_part(std::size_t offset, std::size_t size);
   void write(ByteView bytes);
+  // For a file that is of no use after any error. It never has over 2 MiB waiting for the disk, so the logs'
+  // syncs do not queue behind all of it.
+  void write_gently(ByteView bytes);
   // This promises nothing, and leaves any error for the next sync.
   void start_writeback();
   // Pages that are yet to be written stay.

@@ -198,7 +198,7 @@ class PosixFiles final : public Files {
   void replace_with_parts(const std::string& path, std::span<const ByteView> parts) override {
     make_folders_for(locate(path));
     Replacement next(locate(path));
-    for (const ByteView part : parts) next.file().write(part);
+    for (const ByteView part : parts) next.file().write_gently(part);
     next.file().sync_data();
     next.put_in_place();
     sync_new_names({&path, 1});
