@@ -43,6 +43,7 @@ Reporter::Reporter(RunContext& context, const TickPort& port, bool founding)
 }
 
 void Reporter::notice_break() {
+  if (context_.now > std::exchange(looked_, context_.now) + kSuspicionTime) woke_ = context_.now;
   if (context_.now > heard_ + kLongBreak) context_.lose_leader();
 }
 
@@ -73,7 +74,7 @@ std::optional<msg::Notice> Reporter::receive(NodeId from, msg::Bulletin& bulleti
 }
 
 void Reporter::set_clock(NodeId from, const msg::Bulletin& bulletin) {
-  if (from == context_.self) return void(transit_ = 0);
+  if (from == context_.self) return void(transit_ = usual_transit_ = 0);
   // The reading counts as the leader's, with the whole way there and back. A relay whose own first answer was
   // held up has a poor clock, and a long transit to say so.
   const msg::ClockReading leaders{bulletin.reading.clock, bulletin.reading.time - bulletin.transit};
@@ -83,6 +84,8 @@ void Reporter::set_clock(NodeId from, const msg::Bulletin& bulletin) {
   if (!context_.follow_clock(leaders, bulletin.echo->sent + bulletin.echo->held - 2 * bulletin.transit))
     return;
   transit_ = std::min(context_.clock.round_trip() / 2, kMaxTime);
+  // An answer that lay unread through a pause of this node says nothing of how long readers wait for it.
+  if (bulletin.echo->sent >= woke_) usual_transit_ = transit_;
 }
 
 void Reporter::take(const msg::Notice& notice) {
@@ -164,6 +167,19 @@ void Reporter::count_usage() {
   usage_.tick = tick_at(usage_.machine.at);
 }
 
+// By the ticks that it computes, since those of a late or unpaced run do not go by the clock.
+void Reporter::count_for_arm(const msg::Report& report) {
+  Tick tick = context_.progress.saved;
+  for (const msg::CopyReport& copy : report.copies) tick = std::max(tick, copy.status.computed);
+  const ArmUsage total{context_.now, usage_.usage.cpu, usage_.usage.messages};
+  const ArmUsage before = std::exchange(arm_until_, total);
+  const auto on =
+      context_.run->options.arms.counted_for(std::exchange(arm_tick_, counting_ ? tick : -1), tick);
+  if (!on || !counting_) return;
+  usage_.arms.resize(2);
+  add_change(usage_.arms[*on ? 1 : 0], before, total);
+}
+
 void Reporter::time_start(msg::Report& report) {
   if (context_.progress.phase != Phase::kPreparing) return;
   const auto is_built = [&](const msg::CopyReport& copy) {
@@ -242,6 +258,7 @@ bool Reporter::is_congested(NodeId receiver) const {
 
 void Reporter::send(msg::Report report) {
   count_usage();
+  count_for_arm(report);
   if (serial_ % kReportsForMemory == 0) usage_.peak_memory = context_.host.peak_memory();
   reported_ = report.sent = context_.now;
   rest_ = std::ssize(report.copies) * kRestForEachCopy;
@@ -253,9 +270,10 @@ void Reporter::send(msg::Report report) {
   while (unacknowledged_.front() + kShunTime < context_.now) unacknowledged_.pop_front();
   report.reading = context_.clock.read(context_.now);
   report.round_trip = context_.clock.round_trip();
-  report.transit = transit_;
+  report.transit = usual_transit_;
   report.memory = context_.host.memory_limit();
   report.claimed_memory = context_.claimed_memory->by_module();
+  usage_.refused_in_time = std::max(usage_.refused_in_time, report.usage.refused_in_time);
   report.usage = usage_;
   time_start(report);
   note_load(report);

@@ -51,6 +51,7 @@ class Reporter {
   bool is_congested(NodeId receiver) const;
   bool counts_usage();
   void count_usage();
+  void count_for_arm(const msg::Report& report);
   void time_start(msg::Report& report);
   void note_load(const msg::Report& report);
 
@@ -62,6 +63,9 @@ class Reporter {
   std::int64_t newest_entries_ = 0;  // of any bulletin
   Nanos heard_;
   Nanos transit_ = 0;
+  Nanos usual_transit_ = 0;
+  Nanos looked_ = context_.now;
+  Nanos woke_ = INT64_MIN;  // from its last pause
 
   Nanos reported_;
   Nanos rest_ = 0;  // after that report, before any other
@@ -96,6 +100,8 @@ class Reporter {
   Usage counted_until_;
   MachineUse used_until_;
   Nanos counting_since_ = 0;
+  Tick arm_tick_ = -1;  // how far the node was at its last report
+  ArmUsage arm_until_;
   const Nanos opened_ = context_.now;
   Nanos built_ = kNever;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "client/reports/histogram.h"
@@ -14,12 +15,14 @@ class LateSamples {
 
   // Only ticks before `saved` count.
   void add(const entry::Seal& seal, Tick saved);
+  void add(const entry::Save& save);
   // Adds nothing if no late sample has a trace.
   void describe(nlohmann::ordered_json& report) const;
 
  private:
   const Model& model_;
   std::int64_t sent_late_ = 0;
+  std::map<std::pair<NodeId, std::uint64_t>, std::uint64_t> refused_in_time_;  // by a member's process
   Histogram leaving_;
   Histogram transit_;
 };

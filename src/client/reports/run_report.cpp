@@ -7,6 +7,7 @@
 #include "client/folder/folder_json.h"
 #include "client/folder/later_nodes.h"
 #include "client/log_reader.h"
+#include "client/reports/arm_comparison.h"
 #include "client/reports/figures.h"
 #include "client/reports/fork_facts.h"
 #include "client/reports/late_samples.h"
@@ -133,6 +134,7 @@ Json run_report(const RunFolder& run) {
   PhaseTimes phases;
   LateSpells spells(setup);
   MachineShares machines(setup);
+  ArmComparison arms(setup);
   LateSamples late_samples(setup.model);
   Json rover = read_figures(folder.path() / run_file::kRoverFigures);
   if (rover["samples_sent"].is_null() || rover["samples_sent"] == 0)
@@ -145,7 +147,10 @@ Json run_report(const RunFolder& run) {
   std::int64_t late = 0;
   const auto is_saved = [&](const Sample& sample) { return sample.tick < log.progress().saved; };
   log.visit_without_values([&](const Entry& entry) {
-    if (const auto* save = std::get_if<entry::Save>(&entry)) computed_once += save->computed_once;
+    if (const auto* save = std::get_if<entry::Save>(&entry)) {
+      computed_once += save->computed_once;
+      late_samples.add(*save);
+    }
     if (const auto* seal = std::get_if<entry::Seal>(&entry)) {
       accepted += std::ranges::count_if(seal->accepted, is_saved);
       late += std::ranges::count_if(seal->late, is_saved);
@@ -163,6 +168,7 @@ Json run_report(const RunFolder& run) {
     phases.add(entry);
     spells.add(entry);
     machines.add(entry);
+    arms.add(entry);
   });
 
   const Totals& totals = log.progress().totals;
@@ -197,6 +203,7 @@ Json run_report(const RunFolder& run) {
   phases.describe(report);
   loads.describe(report);
   machines.describe(report);
+  arms.describe(report);
   if (Json fork = fork_facts(setup); !fork.is_null()) report["fork"] = std::move(fork);
   if (!rover.empty()) report["rover"] = std::move(rover);
   return report;

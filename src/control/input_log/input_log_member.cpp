@@ -254,6 +254,7 @@ void InputLogMember::describe(const msg::StatusRequest& request, msg::Status& st
 void InputLogMember::describe(msg::Report& report) const {
   if (!seat_) return;
   report.voting = log_->voting();
+  report.usage.refused_in_time = seat_->sealers.refused_in_time();
   report.log_gap = chunk_store_.archived() - chunk_store_.checked();
 }
 

@@ -261,11 +261,14 @@ void SampleSealer::resolve() {
   const Tick stop = spec_.takes_interventions() || over ? INT64_MAX : sealed();
   for (auto next = pending_.begin(); next != pending_.end() && next->first.tick < stop;) {
     auto& [key, pending] = *next;
+    bool is_late = false;
     std::erase_if(pending.waiters, [&](const Waiter& waiter) {
       std::optional<msg::Answer> answer = verdict(key, waiter);
+      is_late |= answer && answer->outcome == AnswerOutcome::kLate;
       if (answer) answers_[waiter.peer].answers.push_back(std::move(*answer));
       return answer.has_value();
     });
+    if (is_late && pending.on_time.value_or(false) && pending.offer.kind == Kind::kSample) ++refused_in_time_;
     if (pending.waiters.empty() || over) {
       held_values_ -= pending.offer.sample.values.size();
       search_.drop({sensor_, key});

@@ -25,6 +25,8 @@ class SampleSealer {
   // it has no intervention: their ticks are sealed as far as `sensed`, where the last sensor has got to.
   void poll(bool may_log, std::optional<Tick> sensed = {});
   Tick proposed() const { return leadership_ == log_.leadership() ? proposed_ : sealed(); }
+  // As in NodeUsage.
+  std::uint64_t refused_in_time() const { return refused_in_time_; }
 
  private:
   // Any other offer competes for its tick, and has only that in its key.
@@ -120,6 +122,7 @@ class SampleSealer {
   std::int64_t resolved_at_entry_ = 0;
   std::int64_t resolved_at_search_ = 0;
   bool offered_ = false;
+  std::uint64_t refused_in_time_ = 0;
   Nanos offered_at_ = 0;
   std::uint64_t leadership_ = 0;
   Tick proposed_ = 0;                              // under that leadership

@@ -23,6 +23,12 @@ Tick Sealers::proposed() const {
   return sealers_.empty() ? 0 : std::ranges::min_element(sealers_, {}, &SampleSealer::proposed)->proposed();
 }
 
+std::uint64_t Sealers::refused_in_time() const {
+  std::uint64_t samples = 0;
+  for (const SampleSealer& sealer : sealers_) samples += sealer.refused_in_time();
+  return samples;
+}
+
 void Sealers::poll() {
   std::optional<Tick> sensed;
   for (std::size_t sensor = 0; SampleSealer & sealer : sealers_) {

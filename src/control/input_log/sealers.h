@@ -15,6 +15,7 @@ class Sealers {
   void poll();
   // The least of theirs, or 0 without sensors.
   Tick proposed() const;
+  std::uint64_t refused_in_time() const;
 
  private:
   bool closed() const;

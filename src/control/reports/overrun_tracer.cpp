@@ -168,7 +168,7 @@ void OverrunTracer::log_path(ModuleId module, Tick tick, entry::Save& save) {
   const std::int64_t began_us = step                      ? step->lateness_us
                                 : tick == inherited_.tick ? inherited_.lateness_us
                                                           : on_time_us;
-  pack_timing({module, tick, {{began_us}}}, save.critical_path);
+  pack_timing({module, tick, {{std::max(began_us, on_time_us)}}}, save.critical_path);
   for (const Timing& timing : path | std::views::reverse) pack_timing(timing, save.critical_path);
 }
 

@@ -1,6 +1,7 @@
 // What `report` makes of the trace in the input log.
 #include <random>
 
+#include "client/reports/arm_comparison.h"
 #include "client/reports/late_spells.h"
 #include "client/reports/machine_shares.h"
 #include "client/reports/phase_times.h"
@@ -53,6 +54,7 @@ class TraceTest : public ::testing::Test {
     LateSpells spells(setup);
     MachineShares machines(setup);
     PhaseTimes phases;
+    ArmComparison arms(setup);
     std::vector<NodeUsage> usages;
     for (NodeId node = 0; node < 3; ++node)
       usages.push_back(
@@ -70,11 +72,13 @@ class TraceTest : public ::testing::Test {
       spells.add(entry);
       machines.add(entry);
       phases.add(entry);
+      arms.add(entry);
     }
     Figures report{{"startup_s", nullptr}};
     spells.describe(report);
     machines.describe(report);
     phases.describe(report);
+    arms.describe(report);
     return report;
   }
 
@@ -151,6 +155,52 @@ TEST_F(TraceTest, NodesOnTheSameCoresAreOneMachine) {
   const Figures report = play(4000);
   EXPECT_EQ(report["machines"].size(), 1);
   EXPECT_EQ(report["cores_percent"]["computing"], 50);
+}
+
+TEST_F(TraceTest, ArmsLeaveOutTheTicksThatSettle) {
+  const Arms& arms = setup.options.arms = {"nothing", 2000, 500, 7};
+  lateness_us = [&](Tick tick) {
+    return tick % 2000 < 500 || (!arms.is_on(tick) && tick % 10 == 0) ? 1000 : -1000;
+  };
+  const Figures report = play(32'000);
+  EXPECT_EQ(report["arms_late_percent"],
+            (Figures{{"off", 10}, {"on", 0}, {"change", -10}, {"error", 0}, {"pairs", 8}}));
+  EXPECT_EQ(report["arms_cores"]["off"], 3);
+  EXPECT_EQ(report["arms_cores"]["on"], 6);
+  EXPECT_EQ(report["arms_messages_a_ms"]["change"], 0);
+  EXPECT_EQ(report["arm_on_lateness_ms"]["count"], 12'000);
+}
+
+TEST(Arms, EachPairOfPeriodsHasBothInAnOrderThatVaries) {
+  const Arms arms{"nothing", 100, 0, 1};
+  int begin_on = 0;
+  for (Tick tick = 0; tick < 200'000; tick += 200) {
+    EXPECT_NE(arms.is_on(tick), arms.is_on(tick + 199));
+    EXPECT_EQ(arms.pulls("nothing", tick), arms.is_on(tick + 99));
+    EXPECT_FALSE(arms.pulls("another", tick) || Arms{}.pulls("", tick));
+    begin_on += arms.is_on(tick) ? 1 : 0;
+  }
+  EXPECT_NEAR(begin_on, 500, 60);
+}
+
+// Spells come in all lengths, up to many periods, and know nothing of the arms.
+TEST(PairedMeans, ALeverThatDoesNothingSeldomSeemsToDoSomething) {
+  constexpr int kRuns = 400;
+  int false_gains = 0;
+  for (std::uint64_t seed = 0; seed < kRuns; ++seed) {
+    std::mt19937_64 random(seed);
+    const Arms arms{"nothing", 50, 10, seed};
+    PairedMeans late;
+    for (Tick tick = 0, late_until = 0; tick < 2000; ++tick) {
+      if (random() % 200 == 0) late_until = tick + (Tick{1} << random() % 9);
+      if (const auto on = arms.counted_for(tick, tick)) late.add(*on, tick < late_until ? 1 : 0);
+      if (tick % 100 == 99) late.end_pair();
+    }
+    const auto figures = late.describe();
+    false_gains += std::abs(figures["change"].get<double>()) > figures["error"].get<double>() ? 1 : 0;
+  }
+  EXPECT_LE(false_gains, kRuns * 7 / 100);
+  EXPECT_GE(false_gains, kRuns / 100);
 }
 
 }  // namespace

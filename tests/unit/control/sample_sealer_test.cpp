@@ -170,6 +170,17 @@ TEST_F(SampleSealerTest, AFollowerThatWakesBearsWitnessToWhatLayUnread) {
   EXPECT_EQ(witnessed().size(), 1);
 }
 
+TEST_F(SampleSealerTest, AFollowerCountsTheLateSamplesThatItHadInTime) {
+  log.reign = 0;
+  for (const Tick tick : {1, 2}) offer(tick);
+  wait(20);
+  offer(3);
+  log.proposals = {entry::Seal{0, 0, 4, {{1, {1, 2}}}, {{2, {1, 2}}, {3, {1, 2}}}}};
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("1 accepted", "2 late", "3 late"));
+  EXPECT_EQ(sealer.refused_in_time(), 1);
+}
+
 TEST_F(SampleSealerTest, AMarkerSaysWhenItsSampleLeftAndArrived) {
   wait(20);
   msg::Offers offers{.offers = {{.sample = {4, {1, 2}}, .departure = SampleDeparture{15'000, 700}}}};

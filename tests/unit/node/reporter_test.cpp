@@ -146,6 +146,23 @@ TEST_F(Relayed, DoesNotFollowARelayWhoseOwnClockIsInDoubt) {
   EXPECT_EQ(answer(-40 * kMillisecond, kMillisecond), -40 * kMillisecond);
 }
 
+TEST_F(Relayed, APauseOfItsOwnIsNotReportedAsTheBulletinsTransit) {
+  context.progress.clock = 1;
+  const auto transit_after = [&](Nanos wait) {
+    reporter.send({});
+    const msg::Report own = std::get<msg::Reports>(sent.back().second).reports.front();
+    run_for(wait, [] {});
+    msg::Bulletin bulletin{.leader = 1, .progress = context.progress, .members = {1, 2, 3}};
+    bulletin.reading = {1, own.sent + kMillisecond};
+    bulletin.echo = {own.usage.incarnation, own.sent};
+    reporter.receive(kRelay, bulletin);
+    reporter.send({});
+    return std::get<msg::Reports>(sent.back().second).reports.front().transit;
+  };
+  EXPECT_EQ(transit_after(3 * kSecond), 0);
+  EXPECT_EQ(transit_after(2 * kMillisecond), kMillisecond);
+}
+
 TEST(RelayTree, AnIdleNodeWithAPoorNetworkRelaysForNobody) {
   myelin::Setup setup = testing::example_setup();
   setup.nodes.resize(6);
