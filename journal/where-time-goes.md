@@ -45,3 +45,11 @@ Such a machine sends 15 packets a ms, or 10 MB/s, and writes 13 MB/s. While the 
 - A third copy, a lead of 13 ms, more machines to choose from and spinning cores did not help.
 
 So the machines mostly waited for a few slow ones, and the cure is to move their work, often and cheaply. A cheaper region gives a bad machine the headroom to last until then.
+
+## Questions that only separate machines answer
+
+One machine shows neither a host that steals time nor what a module's state costs on the wire. So 36 ordinary machines, and two more for the rover and the readers, are to say:
+
+1. Do the controller's measurements tell bad machines from good ones there, also while they are idle?
+2. How long does a move take at full size, and does it make ticks late?
+3. What do the moves and the cheaper region gain, each alone and together, in turn with 0.3.0?
