@@ -25,7 +25,7 @@ template <bool kStored, Kind kKind>
 class Decoder {
  public:
   HWY_INLINE Decoder(const Subrows& subrows, const Batch& batch)
-      : draw_(subrows.bundle.weights, subrows.shift),
+      : draw_(subrows.bundle.weights, subrows.shift, subrows.bundle.slots_of_strip(subrows.strip).size()),
         batch_(batch),
         width_(subrows.bundle.slots_of_strip(subrows.strip).size() *
                (subrows.bundle.converges ? subrows.bundle.waits : 1)),

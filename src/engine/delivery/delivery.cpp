@@ -8,16 +8,6 @@
 namespace myelin::engine {
 namespace {
 
-constexpr Cost kRouteCost = 256;  // of beginning on a route
-
-bool holds(NeuronRange outer, NeuronRange inner) {
-  return outer.first <= inner.first && inner.last <= outer.last;
-}
-
-Load load_of(std::uint32_t items, std::uint32_t rows, Cost row_cost) {
-  return items == 0 ? Load{} : Load{items, kRouteCost + rows * row_cost};
-}
-
 // With more pieces than threads, a slow core or a wrong estimate holds the stage up less.
 std::size_t pieces_for(Cost cost, Cost least, unsigned threads) {
   const Cost rounds = std::clamp<Cost>(cost / (2 * least * threads), 1, 4);
@@ -169,8 +159,8 @@ void Delivery::lend_memory(Pass& pass) {
     words += words_of(inflow);
     rows += overlaps ? pass.due[inflow.index].rows : 0;
   }
-  pass.words.resize(std::max(pass.words.size(), words));
-  pass.numbers.resize(std::max(pass.numbers.size(), rows));
+  pass.words.resize(std::max(pass.words.size(), words + kLanes));
+  pass.numbers.resize(std::max(pass.numbers.size(), rows + kLanes));
   words = rows = 0;
   for (const Inflow& inflow : active_) {
     DueRows& due = pass.due[inflow.index];
@@ -201,8 +191,8 @@ std::size_t Delivery::proceed() {
   }
   for (std::size_t index = 0; index < pieces_; ++index) {
     for (std::size_t window = 0; window < windows_.size(); ++window) {
-      if (PartialSums* made = pass.pieces[index].workspace.own[window])
-        made->next = std::exchange(pass.windows[window].first, made);
+      for (PartialSums* made = pass.pieces[index].workspace.own[window]; made != nullptr;)
+        made = std::exchange(made->next, std::exchange(pass.windows[window].first, made));
     }
     pass.shared_events += pass.pieces[index].events;
   }
@@ -283,50 +273,6 @@ void Delivery::sum_shared(Piece& piece, Portion portion) {
     piece.workspace.own[window.index] =
         sum(pass, window, window.slots, &portion, piece.workspace, nothing, piece.events);
   }
-}
-
-// Adding to a thread's own sums of a wider window saves joining them.
-PartialSums* Delivery::wider_sums(const Window& window, NeuronRange slots, const Workspace& workspace) const {
-  for (const Window* wider : windows_over_[slots.first / band_width_]) {
-    if (wider == &window) break;
-    if (wider->channel != window.channel || !holds(wider->targets, slots)) continue;
-    PartialSums* part = workspace.own[wider->index];
-    if (part != nullptr && holds(part->touched, slots)) return part;
-  }
-  return nullptr;
-}
-
-// For the bands that have `slots`: all of the window's rows, or a portion. Returns the sums that it opened.
-PartialSums* Delivery::sum(const Pass& pass, const Window& window, NeuronRange slots, Portion* portion,
-                           Workspace& workspace, Upcoming& upcoming, std::uint64_t& events) {
-  PartialSums* partial = nullptr;
-  for (const Strip& strip : window.strips) {
-    const DueRows& due = pass.due[strip.inflow];
-    const NeuronRange items = portion != nullptr
-                                  ? portion->take(load_of(due.items, due.weight, strip.row_cost))
-                                  : NeuronRange{0, due.items};
-    const NeuronRange wanted = overlap(strip.slots, slots);
-    if (is_empty(items) || is_empty(wanted)) continue;
-    PartialSums* to = wider_sums(window, wanted, workspace);
-    if (to == nullptr && partial == nullptr) {
-      partial = &workspace.space.open(window.channel, slots);
-      // Adds to lines that are in main memory would wait for each in turn.
-      const NeuronRange targets = overlap(window.targets, slots);
-      if (partial->cold) prefetch(partial->sums + (targets.first - partial->origin), targets.size());
-    }
-    if (to == nullptr) to = partial;
-    // First, so that whatever is written is cleared even if this fails.
-    const NeuronRange before = std::exchange(to->touched, hull(to->touched, wanted));
-    const StripSums sums{to->sums + (std::ptrdiff_t{strip.slots.first} - to->origin), strip.slots.first,
-                         to->carries, upcoming, wanted};
-    const Inflow& inflow = inflows_[strip.inflow];
-    const std::uint64_t summed = inflow.route.sum(due, strip.strip, items, inflow.shift, sums);
-    if (summed == 0 && !inflow.bundle.converges) to->touched = before;
-    if (strip.counted && std::max(strip.slots.first, window.first_own) >= slots.first) events += summed;
-  }
-  if (partial == nullptr || !is_empty(partial->touched)) return partial;
-  workspace.space.drop(*partial);
-  return nullptr;
 }
 
 std::uint64_t Delivery::deliver(Step step, NeuronRange slice, NeuronRange slots, Workspace& workspace,

@@ -12,6 +12,7 @@
 #include "engine/cells/cells.h"
 #include "engine/delivery/input_channels.h"
 #include "engine/delivery/partial_sums.h"
+#include "engine/delivery/short_kernels.h"
 
 namespace myelin::engine {
 
@@ -20,8 +21,12 @@ class Delivery {
   // What one thread needs.
   struct Workspace {
     SumSpace space;
-    std::vector<PartialSums*> own;          // the sums that it has made, by window
+    std::vector<PartialSums*> own;          // the lists of sums that it has made, by window
     std::vector<const PartialSums*> parts;  // of one band, by channel
+    // Scratch, for rows with coarse weights: the index of their strip in its window.
+    std::vector<std::pair<std::uint32_t, NeuronRange>> coarse_rows;
+    std::vector<std::pair<std::uint32_t, NeuronRange>> short_rows;
+    std::vector<ShortSubrows> short_subrows;
   };
 
   // `slices` are ascending runs of whole bands, which together are the own slots. Beside the node's other
@@ -98,6 +103,8 @@ class Delivery {
     std::uint64_t shared_events = 0;
   };
 
+  class Summer;
+
   void lay_windows();
   void lay_windows(Inflow& inflow, std::uint32_t channel);
   Pass& pass_of(Step step) { return passes_[pass_index_[step % 2]]; }
@@ -108,9 +115,8 @@ class Delivery {
   void choose_shared(Pass& pass);
   std::size_t share_windows(Pass& pass);
   void sum_shared(Piece& piece, Portion portion);
-  PartialSums* wider_sums(const Window& window, NeuronRange slots, const Workspace& workspace) const;
   PartialSums* sum(const Pass& pass, const Window& window, NeuronRange slots, Portion* portion,
-                   Workspace& workspace, Upcoming& upcoming, std::uint64_t& events);
+                   Workspace& workspace, Upcoming& upcoming, std::uint64_t& events) const;
 
   InputChannels channels_;
   const SlotLayout& layout_;

@@ -12,6 +12,11 @@ struct SumsView {
   std::uint32_t* sums;
   std::uint32_t origin;  // the slot of the first, a multiple of kLanes
   bool clears;
+  // Short sums have 16 bits, and a unit that is 2^shift times their channel's.
+  bool is_short = false;
+  int shift = 0;
+
+  std::uint16_t* shorts() const { return reinterpret_cast<std::uint16_t*>(sums); }
 };
 
 // An array by slot that gets an input, times a factor.
@@ -20,7 +25,7 @@ struct Inlet {
   float factor;
 };
 
-// Adds the sums in a range of slots to those in `to`, and appends the slots that carry.
+// Adds the sums in a range of slots to those in `to`, which are not short, and appends the slots that carry.
 void join_sums(NeuronRange slots, SumsView from, SumsView to, std::vector<std::uint32_t>& carries);
 
 // Adds each sum times `unit` to inputs[slot].

@@ -18,13 +18,14 @@ void SumSpace::begin() {
     auto& [partial, memory, cleared] = uses_[used_ - 1];
     if (memory.sums.data() == nullptr) continue;
     memory.stale = {partial.touched.first - partial.origin, partial.touched.last - partial.origin};
+    if (partial.is_short) memory.stale = {memory.stale.first / 2, (memory.stale.last + 1) / 2};
     spare(memory.sums.size()).push_back(std::move(memory));
   }
 }
 
-PartialSums& SumSpace::open(std::uint32_t channel, NeuronRange slots) {
+PartialSums& SumSpace::open(std::uint32_t channel, NeuronRange slots, bool is_short) {
   // Few sizes, since a thread sums for many modules.
-  const std::size_t size = std::bit_ceil(slots.size());
+  const std::size_t size = std::bit_ceil(is_short ? (slots.size() + 1) / 2 : slots.size());
   std::vector<Memory>& fitting = spare(size);
   if (fitting.empty()) fitting.push_back({Buffer<std::uint32_t>(size)});
   Use& use = used_ < uses_.size() ? uses_[used_] : uses_.emplace_back();
@@ -37,6 +38,7 @@ PartialSums& SumSpace::open(std::uint32_t channel, NeuronRange slots) {
   use.partial = {.channel = channel,
                  .origin = slots.first,
                  .sums = use.memory.sums.data(),
+                 .is_short = is_short,
                  .touched = {slots.first, slots.first},
                  .carries = std::move(use.partial.carries),
                  .in_cache_of = this,
@@ -54,16 +56,19 @@ void SumSpace::note_cleared(const PartialSums& part, std::uint32_t slots) {
 void SumSpace::fold(std::span<const PartialSums* const> parts, NeuronRange slots, float unit,
                     std::span<const Inlet> inlets, Carries adding) {
   const auto reached = [&](const PartialSums* part) { return overlap(part->touched, slots); };
+  const auto takes_more = [&](const PartialSums* part) {
+    return part->in_cache_of == this && !part->is_short;
+  };
   const PartialSums* base = nullptr;  // to which the others are added
   std::size_t count = 0;
   NeuronRange all;
   for (const PartialSums* part : parts) {
     if (is_empty(reached(part))) continue;
-    if (++count == 1 || part->in_cache_of == this) base = part;
+    if (++count == 1 || takes_more(part)) base = part;
     all = hull(all, reached(part));
   }
   if (count == 0) return;
-  if (count > 1 && base->in_cache_of != this) base = nullptr;
+  if (count > 1 && !takes_more(base)) base = nullptr;
   if (scratch_.size() == 0) scratch_ = Buffer<std::uint32_t>(kWidestBand);
   const SumsView total =
       base != nullptr ? view_of(*base) : SumsView{scratch_.data(), slots.first / kLanes * kLanes, true};
@@ -71,9 +76,11 @@ void SumSpace::fold(std::span<const PartialSums* const> parts, NeuronRange slots
   for (const PartialSums* part : parts) {
     if (part != base && !is_empty(reached(part))) join_sums(reached(part), view_of(*part), total, carries_);
   }
-  for (const Inlet& inlet : inlets)
-    fold_sums(all, {total.sums, total.origin, total.clears && &inlet == &inlets.back()}, unit * inlet.factor,
-              inlet.inputs);
+  for (const Inlet& inlet : inlets) {
+    SumsView read = total;
+    read.clears &= &inlet == &inlets.back();
+    fold_sums(all, read, unit * inlet.factor, inlet.inputs);
+  }
   for (const PartialSums* part : parts) {
     if (is_empty(reached(part))) continue;
     std::ranges::copy_if(part->carries, std::back_inserter(carries_),

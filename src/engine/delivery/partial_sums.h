@@ -16,6 +16,8 @@ struct PartialSums {
   std::uint32_t channel = 0;
   std::uint32_t origin = 0;  // the slot of the first sum
   std::uint32_t* sums = nullptr;
+  bool is_short = false;  // as in SumsView
+  int shift = 0;
   NeuronRange touched;
   std::vector<std::uint32_t> carries;
   const SumSpace* in_cache_of = nullptr;
@@ -34,7 +36,7 @@ class SumSpace {
   // Ends all its partial sums.
   void begin();
   // Zero sums for `slots`, which last until the next begin().
-  PartialSums& open(std::uint32_t channel, NeuronRange slots);
+  PartialSums& open(std::uint32_t channel, NeuronRange slots, bool is_short = false);
   // For sums that have stayed untouched.
   void drop(const PartialSums& part) { note_cleared(part, 0); }
   // Joins a channel's `parts`, of any threads, in some slots of one band, and adds them to each inlet.
@@ -55,7 +57,7 @@ class SumSpace {
 
   std::vector<Memory>& spare(std::size_t size);
   SumsView view_of(const PartialSums& part) const {
-    return {part.sums, part.origin, part.in_cache_of == this};
+    return {part.sums, part.origin, part.in_cache_of == this, part.is_short, part.shift};
   }
   void note_cleared(const PartialSums& part, std::uint32_t slots);
 

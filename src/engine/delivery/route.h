@@ -22,6 +22,11 @@ struct DueRows {
   std::uint64_t* places = nullptr;
 };
 
+inline Load load_of(std::uint32_t items, std::uint32_t rows, Cost row_cost) {
+  constexpr Cost kRouteCost = 256;  // of beginning on a route
+  return items == 0 ? Load{} : Load{items, kRouteCost + rows * row_cost};
+}
+
 class Route {
  public:
   // `threads` is the most that will share a step.
@@ -56,6 +61,8 @@ class Route {
   // when their source's first delay is due.
   std::uint64_t sum(const DueRows& due, std::uint32_t strip, NeuronRange items, int shift,
                     const StripSums& to);
+  // What that would sum, if there are no queues. The arrays can be read kLanes rows past their end.
+  Subrows subrows(const DueRows& due, std::uint32_t strip, NeuronRange rows, int shift) const;
   // Or this, which drops what is due in a strip.
   void skip(const DueRows& due, std::uint32_t strip, int shift);
 
@@ -70,7 +77,6 @@ class Route {
   template <class Visit>
   void for_each_age(NeuronRange rows, const Visit& visit) const;
   LocatedRows located(const DueRows& due);
-  Subrows subrows(const DueRows& due, std::uint32_t strip, NeuronRange rows, int shift) const;
   std::size_t advance_queues(const DueRows& due, std::uint32_t strip, std::uint32_t lane, int shift);
   std::uint64_t empty_queue(std::size_t queue);
   std::uint64_t advance_sliding(const DueRows& due, std::uint32_t strip, std::uint32_t lane, int shift);

@@ -47,6 +47,20 @@ HWY_INLINE Words nearest(Floats values) { return {MYELIN_X86(cvtps_epi32)(values
 // Multiplies each half of a word as a fraction of 2^16.
 HWY_INLINE Words times_halves(Words a, Words b) { return {MYELIN_X86(mulhi_epu16)(a.raw, b.raw)}; }
 
+// For each byte, the sum of its two levels.
+HWY_INLINE auto byte_levels(Words words) {
+  const hn::Repartition<std::int8_t, decltype(kWord)> bytes;
+  const auto levels = [&](const auto& table, Words halves) MYELIN_INLINE {
+    const auto repeated = hn::LoadDup128(bytes, table.data());
+#if HWY_TARGET == HWY_AVX3_DL
+    return decltype(repeated){_mm512_permutexvar_epi8(halves.raw, repeated.raw)};  // needs no mask
+#else
+    return hn::TableLookupBytes(repeated, hn::BitCast(bytes, halves & hn::Set(kWord, 0x0f0f0f0f)));
+#endif
+  };
+  return levels(Bell::kLow, words) + levels(Bell::kHigh, hn::ShiftRight<4>(words));
+}
+
 // Bell::at().
 class Bells {
  public:
@@ -55,17 +69,8 @@ class Bells {
         of_pairs_(hn::Set(kWord, std::bit_cast<std::uint32_t>(bell.pair_factors))) {}
 
   HWY_INLINE Ints at(Words words) const {
-    const hn::Repartition<std::int8_t, decltype(kWord)> bytes;
-    const auto levels = [&](const auto& table, Words halves) MYELIN_INLINE {
-      const auto repeated = hn::LoadDup128(bytes, table.data());
-#if HWY_TARGET == HWY_AVX3_DL
-      return decltype(repeated){_mm512_permutexvar_epi8(halves.raw, repeated.raw)};  // needs no mask
-#else
-      return hn::TableLookupBytes(repeated, hn::BitCast(bytes, halves & hn::Set(kWord, 0x0f0f0f0f)));
-#endif
-    };
-    const auto sums = levels(Bell::kLow, words) + levels(Bell::kHigh, hn::ShiftRight<4>(words));
-    return {MYELIN_X86(madd_epi16)(MYELIN_X86(maddubs_epi16)(of_bytes_.raw, sums.raw), of_pairs_.raw)};
+    return {MYELIN_X86(madd_epi16)(MYELIN_X86(maddubs_epi16)(of_bytes_.raw, byte_levels(words).raw),
+                                   of_pairs_.raw)};
   }
 
  private:
@@ -124,16 +129,20 @@ template <Kind kKind>
 class WeightDraw {
  public:
   // How many calls later the weights of some words come out.
-  static constexpr std::size_t kLag = kKind == Kind::kLognormal ? 4
-                                      : kKind == Kind::kPower   ? 2
-                                      : kKind == Kind::kNormal  ? 1
-                                                                : 0;
+  static constexpr std::size_t kLag = kKind == Kind::kLognormal                          ? 4
+                                      : kKind == Kind::kPower                            ? 2
+                                      : kKind == Kind::kNormal || kKind == Kind::kCoarse ? 1
+                                                                                         : 0;
 
-  HWY_INLINE WeightDraw(const Weights& weights, int shift)
+  // A word chooses among `choices` first.
+  HWY_INLINE WeightDraw(const Weights& weights, int shift, std::uint32_t choices)
       : bells_(scaled(weights.bell, kKind == Kind::kBell ? shift : 0)),
-        middle_(hn::Set(kWord, kKind == Kind::kBell ? static_cast<std::uint32_t>(weights.offset) << shift
-                                                    : weights.power.middle + kOctave)),
+        middle_(hn::Set(kWord, kKind == Kind::kBell     ? static_cast<std::uint32_t>(weights.offset) << shift
+                               : kKind == Kind::kCoarse ? weights.coarse.offset
+                                                        : weights.power.middle + kOctave)),
         most_(hn::Set(kWord, weights.power.most + kOctave)),
+        stir_(hn::Set(kWord, kKind == Kind::kCoarse ? choices : kStir)),
+        scale_(hn::Set(kWord, weights.coarse.scale)),
         shifts_(hn::Set(kWord, shift)),
         slope_(splat(weights.slope)),
         offset_(splat(weights.offset + (kKind == Kind::kLognormal ? 0 : kRounder))),
@@ -141,12 +150,14 @@ class WeightDraw {
 
   HWY_INLINE Words operator()(Words words) {
     if constexpr (kKind == Kind::kListed) return (words & hn::Set(kWord, 0xffffff)) << shifts_;
-    const Words stirred = words * hn::Set(kWord, kStir);
+    const Words stirred = words * stir_;
     if constexpr (kKind == Kind::kBell) return middle_ + hn::BitCast(kWord, bells_.at(stirred));
     if constexpr (kKind == Kind::kUniform) return rounded(line(as_floats(hn::ShiftRight<8>(stirred))));
-    const Words weights = kKind == Kind::kNormal  ? rounded(line(hn::ConvertTo(kFloat, bell_)))
-                          : kKind == Kind::kPower ? whole_power()
-                                                  : lognormal();
+    const Words weights = kKind == Kind::kCoarse
+                              ? times_halves(middle_ + hn::BitCast(kWord, bell_), scale_) << shifts_
+                          : kKind == Kind::kNormal ? rounded(line(hn::ConvertTo(kFloat, bell_)))
+                          : kKind == Kind::kPower  ? whole_power()
+                                                   : lognormal();
     bell_ = bells_.at(stirred);
     return weights;
   }
@@ -188,6 +199,8 @@ class WeightDraw {
   Bells bells_;
   Words middle_;
   Words most_;
+  Words stir_;
+  Words scale_;
   Words shifts_;
   Floats slope_;
   Floats offset_;

@@ -129,13 +129,13 @@ template <bool kStored>
 constexpr std::array kSumBatch = {sum_batch<kStored, Kind::kConstant>,  sum_batch<kStored, Kind::kUniform>,
                                   sum_batch<kStored, Kind::kBell>,      sum_batch<kStored, Kind::kNormal>,
                                   sum_batch<kStored, Kind::kLognormal>, sum_batch<true, Kind::kListed>,
-                                  sum_batch<kStored, Kind::kPower>};
+                                  sum_batch<kStored, Kind::kPower>,     sum_batch<false, Kind::kCoarse>};
 template <bool kStored>
 constexpr std::array kQueueBatch = {
     queue_batch<kStored, Kind::kConstant>,  queue_batch<kStored, Kind::kUniform>,
     queue_batch<kStored, Kind::kBell>,      queue_batch<kStored, Kind::kNormal>,
     queue_batch<kStored, Kind::kLognormal>, queue_batch<true, Kind::kListed>,
-    queue_batch<kStored, Kind::kPower>};
+    queue_batch<kStored, Kind::kPower>,     queue_batch<false, Kind::kCoarse>};
 
 std::uint64_t sum(const Subrows& subrows, const StripSums& to) {
   const bool stored = !subrows.bundle.is_redrawn();  // in the batch

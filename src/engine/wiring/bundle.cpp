@@ -151,6 +151,18 @@ Bundle outline(const Projection& projection, const Subset& subset, const SlotLay
   return bundle;
 }
 
+// Only where that saves time. The targets are the same either way.
+void coarsen(const Projection& projection, const SlotLayout& layout, Bundle& bundle) {
+  constexpr double kLeastCoarse = 65'536;
+  constexpr double kMostCoarseDegree = 1 << 24;  // a pass counts a subrow's quads in 24 bits
+  if (!projection.is_redrawn() || projection.plasticity || layout.module().steps > 1 || bundle.is_queued() ||
+      projection.synapses() < kLeastCoarse || bundle.degree > kMostCoarseDegree ||
+      std::min(bundle.strip_width, bundle.targets.size()) > Coarse::kWidestStrip ||
+      bundle.degree / bundle.rows_per_source * bundle.strip_share() < kWorthwhileSubrow)
+    return;
+  bundle.weights = coarse_weights_of(projection.weight).value_or(bundle.weights);
+}
+
 void connect_own(const Projection& projection, const SlotLayout& layout, Bundle& bundle, Parallel& parallel,
                  const auto& connect) {
   const NeuronRange own = layout.own_among(bundle.targets);
@@ -216,6 +228,7 @@ std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const
   const Key key = weight_key(model, index, Purpose::kSynapses);
   if (projection.rule != Rule::kList) {
     bundles.push_back(outline(projection, all_drawn(projection, numerics), layout, key, numerics));
+    if (numerics >= 4) coarsen(projection, layout, bundles.back());
     connect_own(projection, layout, bundles.back(), parallel,
                 [&](Bundle& bundle) { connect_by_rule(model, index, bundle, parallel); });
     return bundles;

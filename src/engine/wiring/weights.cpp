@@ -87,6 +87,32 @@ constexpr double kByteVariance = [] {
   return sum / 16;
 }();
 
+// Over all 2^16 draws, in units.
+std::pair<double, double> mean_and_deviation(Coarse coarse) {
+  std::array<std::int16_t, 256> low{};
+  std::array<std::int16_t, 256> high{};
+  for (std::uint32_t byte = 0; byte < 256; ++byte) {
+    const int level = Bell::kLow[byte & 15U] + Bell::kHigh[byte >> 4U];
+    low[byte] = static_cast<std::int16_t>(level * Coarse::kBell.byte_factors[2]);
+    high[byte] = static_cast<std::int16_t>(level * Coarse::kBell.byte_factors[3]);
+  }
+  double sum = 0;
+  double squares = 0;
+  for (const std::int16_t one : high) {
+    std::uint32_t some = 0;
+    std::uint32_t their_squares = 0;
+    for (const std::int16_t other : low) {
+      const std::uint16_t line = one + other + coarse.offset;
+      const auto weight = static_cast<std::int16_t>(std::uint32_t{line} * coarse.scale >> 16U);
+      some += weight;
+      their_squares += weight * weight;
+    }
+    sum += some * 0x1p-16;
+    squares += their_squares * 0x1p-16;
+  }
+  return {sum, std::sqrt(squares - sum * sum)};
+}
+
 }  // namespace
 
 double Bell::deviation() const {
@@ -131,6 +157,37 @@ Weights weights_of(const Distribution& distribution, std::uint32_t numerics) {
     set_unit(weights, std::abs(a), kWeightBits);
   }
   return weights;
+}
+
+std::optional<Weights> coarse_weights_of(const Distribution& distribution) {
+  constexpr double kMeanTolerance = 5e-5;
+  constexpr double kDeviationTolerance = 3e-3;
+  if (distribution.kind != Distribution::Kind::kNormal || distribution.b == 0) return std::nullopt;
+  const double reach = Coarse::kBell.reach();
+  const double spread = Coarse::kBell.deviation();
+  const double size = std::abs(distribution.a);
+  const int exponent = bits_of(1.01 * (size + distribution.b * reach / spread)) - Coarse::kBits;
+  if (exponent < kLeastExponent) return std::nullopt;
+  const double mean = std::ldexp(size, -exponent);
+  const double deviation = std::ldexp(distribution.b, -exponent);
+  const double ideal = std::round(0x1p16 * deviation / spread);
+  for (const double scale : {ideal, ideal - 1, ideal + 1}) {
+    if (scale < 1) continue;
+    const double offset = std::round((mean + 0.5) * 0x1p16 / scale);  // since products are rounded down
+    if (offset < reach || offset + reach > UINT16_MAX) continue;
+    const Coarse coarse{static_cast<std::uint16_t>(offset), static_cast<std::uint16_t>(scale)};
+    const auto [its_mean, its_deviation] = mean_and_deviation(coarse);
+    if (std::abs(its_mean / mean - 1) > kMeanTolerance ||
+        std::abs(its_deviation / deviation - 1) > kDeviationTolerance)
+      continue;
+    return Weights{.kind = Kind::kCoarse,
+                   .inhibitory = distribution.a < 0,
+                   .exponent = exponent,
+                   .largest = coarse.at(UINT16_MAX),
+                   .bell = Coarse::kBell,
+                   .coarse = coarse};
+  }
+  return std::nullopt;
 }
 
 WeightBands::WeightBands(const SynapseList& list) {

@@ -52,6 +52,22 @@ struct Power {
   bool operator==(const Power&) const = default;
 };
 
+// A normal weight of at most kBits, from only 16 random bits: the high ones that the choice of its target
+// leaves over. Their bell ends at 4.29 deviations, and its distribution function is within 1.4e-3.
+struct Coarse {
+  static constexpr int kBits = 9;
+  static constexpr Bell kBell = {{0, 0, 29, 34}, {0, 1}};
+  static constexpr std::uint32_t kWidestStrip = 32'768;  // that leaves enough bits over
+
+  std::uint16_t offset = 0;
+  std::uint16_t scale = 0;
+
+  bool operator==(const Coarse&) const = default;
+  std::uint32_t at(std::uint16_t bits) const {
+    return static_cast<std::uint32_t>(kBell.at(std::uint32_t{bits} << 16U) + offset) * scale >> 16U;
+  }
+};
+
 struct Weights {
   enum class Kind : std::uint8_t {
     kConstant,   // largest
@@ -61,6 +77,7 @@ struct Weights {
     kLognormal,  // 2 to the power of that, up to largest
     kListed,
     kPower,  // 2 to the power of middle + bell: lognormal, for the usual deviations
+    kCoarse,
   };
   Kind kind = Kind::kConstant;
   bool inhibitory = false;
@@ -70,6 +87,7 @@ struct Weights {
   float slope = 0;
   Bell bell;
   Power power;
+  Coarse coarse;
 
   bool operator==(const Weights&) const = default;
   bool are_drawn() const { return kind != Kind::kConstant && kind != Kind::kListed; }
@@ -77,6 +95,10 @@ struct Weights {
 
 // The unit depends on nothing else in the model, so other projections never change these weights.
 Weights weights_of(const Distribution& distribution, std::uint32_t numerics = kNumericsVersion);
+
+// For a normal distribution that needs no cut at zero, if they have its mean within 0.01% and its deviation
+// within 0.5%.
+std::optional<Weights> coarse_weights_of(const Distribution& distribution);
 
 // A list's weights, in bands of one sign that each hold their members to 18 bits or more, in 24.
 class WeightBands {

@@ -14,7 +14,8 @@ std::uint32_t word_of(const Key& key, std::uint32_t index, std::uint32_t sequenc
                    static_cast<std::uint32_t>(high >> 32U)})[index % 4];
 }
 
-std::uint32_t drawn_weight(const Weights& weights, std::uint32_t word) {
+std::uint32_t drawn_weight(const Weights& weights, std::uint32_t word, std::uint32_t width) {
+  if (weights.kind == Weights::Kind::kCoarse) return weights.coarse.at(word * width >> 16U);
   word *= kStir;
   if (weights.kind == Weights::Kind::kBell) return static_cast<int>(weights.offset) + weights.bell.at(word);
   if (weights.kind == Weights::Kind::kPower) {
@@ -107,8 +108,8 @@ std::vector<ReferenceSynapse> reference_synapses(const Bundle& bundle, std::uint
       const std::size_t place = first + synapses.size();
       std::uint32_t word =
           word_of(bundle.key, bundle.is_shuffled() ? shuffled[index].second : index, row, strip);
-      std::uint32_t weight =
-          bundle.weights.are_drawn() ? drawn_weight(bundle.weights, word) : bundle.weights.largest;
+      std::uint32_t weight = bundle.weights.are_drawn() ? drawn_weight(bundle.weights, word, slots.size())
+                                                        : bundle.weights.largest;
       if (bundle.converges && !bundle.is_redrawn()) word &= 0xffff0000;
       std::uint32_t wait = bundle.converges ? choose(word, bundle.waits) : 0;
       const std::uint32_t target = bundle.is_stored()     ? stored.target[place]
@@ -252,8 +253,9 @@ void Reference::read_out(std::vector<TickOutput>& outputs) {
     const NeuronId width = actuator.from.size() / actuator.channels;
     NeuronId first = extent(actuator.from).first;
     for (double& rate : rates_[index]) {
-      const auto spikes =
-          std::ranges::count_if(output.fired, [&](NeuronId n) { return holds({first, first + width}, n); });
+      const auto spikes = std::ranges::count_if(output.fired, [&](NeuronId n) {
+        return holds({first, first + width}, n);
+      });
       rate += exp_slope(-1 / actuator.tau) / actuator.tau * (spikes * 1000.0 / width - rate);
       output.actuators.push_back(static_cast<float>(rate));
       first += width;

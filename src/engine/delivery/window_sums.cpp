@@ -1,0 +1,169 @@
+// How one thread sums a window: in 32 bits, and coarse weights in 16 where that is faster.
+#include <utility>
+
+#include "engine/delivery/delivery.h"
+#include "engine/delivery/short_plan.h"
+#include "engine/prefetch.h"
+
+namespace myelin::engine {
+
+class Delivery::Summer {
+ public:
+  Summer(const Delivery& delivery, const Pass& pass, const Window& window, NeuronRange slots,
+         Workspace& workspace, Upcoming& upcoming, std::uint64_t& events)
+      : delivery_(delivery),
+        pass_(pass),
+        window_(window),
+        slots_(slots),
+        workspace_(workspace),
+        upcoming_(upcoming),
+        events_(events) {
+    workspace_.coarse_rows.clear();
+  }
+
+  void add(std::uint32_t index, NeuronRange items) {
+    const Strip& strip = window_.strips[index];
+    const Inflow& inflow = inflow_of(strip);
+    if (inflow.bundle.weights.kind == Weights::Kind::kCoarse && inflow.shift <= ShortPlan::kMostShift &&
+        holds(slots_, strip.slots)) {
+      workspace_.coarse_rows.emplace_back(index, items);
+    } else {
+      add_wide(strip, items);
+    }
+  }
+
+  // Returns the sums that it opened, as a list. Only the first can have 32 bits.
+  PartialSums* finish() {
+    for (std::span rest(workspace_.coarse_rows); !rest.empty();) add_some_coarse(rest);
+    if (wide_ == nullptr) return shorts_;
+    if (!is_empty(wide_->touched)) {
+      wide_->next = shorts_;
+      return wide_;
+    }
+    workspace_.space.drop(*wide_);
+    return shorts_;
+  }
+
+ private:
+  using Rows = std::pair<std::uint32_t, NeuronRange>;
+
+  static bool holds(NeuronRange outer, NeuronRange inner) {
+    return outer.first <= inner.first && inner.last <= outer.last;
+  }
+
+  const Inflow& inflow_of(const Strip& strip) const { return delivery_.inflows_[strip.inflow]; }
+
+  void count(const Strip& strip, std::uint64_t events) {
+    if (strip.counted && std::max(strip.slots.first, window_.first_own) >= slots_.first) events_ += events;
+  }
+
+  // Adding to a thread's own sums of a wider window saves joining them.
+  PartialSums* wider_sums(NeuronRange slots) const {
+    for (const Window* wider : delivery_.windows_over_[slots.first / delivery_.band_width_]) {
+      if (wider == &window_) break;
+      if (wider->channel != window_.channel || !holds(wider->targets, slots)) continue;
+      PartialSums* part = workspace_.own[wider->index];
+      if (part != nullptr && !part->is_short && holds(part->touched, slots)) return part;
+    }
+    return nullptr;
+  }
+
+  PartialSums& open(bool is_short) {
+    PartialSums& opened = workspace_.space.open(window_.channel, slots_, is_short);
+    // Adds to lines that are in main memory would wait for each in turn.
+    const NeuronRange targets = overlap(window_.targets, slots_);
+    const std::uint32_t in_word = is_short ? 2 : 1;
+    if (opened.cold)
+      prefetch(opened.sums + (targets.first - opened.origin) / in_word, targets.size() / in_word);
+    return opened;
+  }
+
+  void add_wide(const Strip& strip, NeuronRange items) {
+    const NeuronRange wanted = overlap(strip.slots, slots_);
+    PartialSums* to = wider_sums(wanted);
+    if (to == nullptr && wide_ == nullptr) wide_ = &open(false);
+    if (to == nullptr) to = wide_;
+    // First, so that whatever is written is cleared even if this fails.
+    const NeuronRange before = std::exchange(to->touched, hull(to->touched, wanted));
+    const StripSums sums{to->sums + (std::ptrdiff_t{strip.slots.first} - to->origin), strip.slots.first,
+                         to->carries, upcoming_, wanted};
+    const Inflow& inflow = inflow_of(strip);
+    const std::uint64_t summed =
+        inflow.route.sum(pass_.due[strip.inflow], strip.strip, items, inflow.shift, sums);
+    if (summed == 0 && !inflow.bundle.converges) to->touched = before;
+    count(strip, summed);
+  }
+
+  // Takes from `rest` as many rows as the same short sums hold. The least units come first there.
+  void add_some_coarse(std::span<Rows>& rest) {
+    const int shift = inflow_of(window_.strips[rest.front().first]).shift;
+    ShortPlan plan;
+    std::vector<Rows>& taken = workspace_.short_rows;
+    taken.clear();
+    for (; !rest.empty(); rest = rest.subspan(1)) {
+      auto& [index, rows] = rest.front();
+      const Inflow& inflow = inflow_of(window_.strips[index]);
+      const std::uint32_t room = plan.take(inflow.bundle, inflow.shift - shift, rows.size());
+      if (room == 0) break;
+      taken.emplace_back(index, NeuronRange{rows.first, rows.first + room});
+      if ((rows.first += room) < rows.last) break;
+    }
+    if (taken.empty()) {  // A single row is too much.
+      taken.push_back(rest.front());
+      rest = rest.subspan(1);
+    } else if (plan.pays(rest.empty() && wide_ == nullptr && shorts_ == nullptr) && add_short(taken, shift)) {
+      return;
+    }
+    for (const auto& [index, rows] : taken) add_wide(window_.strips[index], rows);
+  }
+
+  bool add_short(std::span<const Rows> taken, int shift) {
+    std::vector<ShortSubrows>& all = workspace_.short_subrows;
+    all.clear();
+    for (const auto& [index, rows] : taken) {
+      const Strip& strip = window_.strips[index];
+      const Inflow& inflow = inflow_of(strip);
+      all.push_back({inflow.route.subrows(pass_.due[strip.inflow], strip.strip, rows, inflow.shift - shift),
+                     strip.slots});
+    }
+    PartialSums& sums = open(true);
+    if (!sum_short(all, reinterpret_cast<std::uint16_t*>(sums.sums), sums.origin, upcoming_)) {
+      workspace_.space.drop(sums);
+      return false;
+    }
+    for (std::size_t at = 0; at < all.size(); ++at) {
+      sums.touched = hull(sums.touched, all[at].slots);
+      count(window_.strips[taken[at].first], all[at].events);
+    }
+    sums.shift = shift;
+    sums.next = std::exchange(shorts_, &sums);
+    return true;
+  }
+
+  const Delivery& delivery_;
+  const Pass& pass_;
+  const Window& window_;
+  NeuronRange slots_;
+  Workspace& workspace_;
+  Upcoming& upcoming_;
+  std::uint64_t& events_;
+  PartialSums* wide_ = nullptr;
+  PartialSums* shorts_ = nullptr;
+};
+
+// For the bands that have `slots`: all of the window's rows, or a portion. Returns the sums that it opened.
+PartialSums* Delivery::sum(const Pass& pass, const Window& window, NeuronRange slots, Portion* portion,
+                           Workspace& workspace, Upcoming& upcoming, std::uint64_t& events) const {
+  Summer summer(*this, pass, window, slots, workspace, upcoming, events);
+  for (std::uint32_t index = 0; index < window.strips.size(); ++index) {
+    const Strip& strip = window.strips[index];
+    const DueRows& due = pass.due[strip.inflow];
+    const NeuronRange items = portion != nullptr
+                                  ? portion->take(load_of(due.items, due.weight, strip.row_cost))
+                                  : NeuronRange{0, due.items};
+    if (!is_empty(items) && !is_empty(overlap(strip.slots, slots))) summer.add(index, items);
+  }
+  return summer.finish();
+}
+
+}  // namespace myelin::engine
