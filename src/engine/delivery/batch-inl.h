@@ -17,8 +17,9 @@ namespace myelin::engine::HWY_NAMESPACE {
 // How far a supply has been read.
 struct Cursor {
   std::size_t index = 0;
-  std::uint32_t done = 0;     // of a subrow that takes several pieces
-  std::uint64_t foreign = 0;  // synapses so far that another part counts
+  std::uint32_t done = 0;       // of a subrow that takes several pieces
+  std::uint64_t foreign = 0;    // synapses so far that another part counts
+  std::size_t enough = kBatch;  // for a batch
 };
 
 // Returns the batch's size. Writing as much as a usual subrow needs, whatever this one does, makes the loop
@@ -28,19 +29,19 @@ HWY_NOINLINE std::size_t fill_batch(const Subrows& subrows, Cursor& cursor, Batc
   Supply supply(subrows);
   const std::uint32_t usual = subrows.bundle.usual_subrow;
   const std::size_t rows = subrows.rows.size();
-  auto [index, done, foreign] = cursor;
+  auto [index, done, foreign, enough] = cursor;
   std::size_t filled = 0;
 #if HWY_TARGET <= HWY_AVX3
   if constexpr (std::is_same_v<Supply, RedrawnSupply> && kShort != 0 && kShort <= kLanes) {
     Packer packer(subrows);
     while (done == 0 && packer.pack(index, batch.words, filled)) {
-      if (filled + Packer::kMostWords <= kBatch) continue;
+      if (filled + Packer::kMostWords <= enough) continue;
       cursor.index = index;
       return filled;
     }
   }
 #endif
-  while (filled < kBatch && index < rows) {
+  while (filled < enough && index < rows) {
     const std::uint32_t size = supply.size(index);
     if (kShort != 0 && HWY_LIKELY(size <= kShort)) {
       if constexpr (kShort != 0) supply.template write_start<kShort>(index, size, batch, filled);
@@ -57,7 +58,7 @@ HWY_NOINLINE std::size_t fill_batch(const Subrows& subrows, Cursor& cursor, Batc
     }
     foreign += supply.foreign(index++);
   }
-  cursor = {index, done, foreign};
+  cursor = {index, done, foreign, enough};
   return filled;
 }
 

@@ -159,8 +159,8 @@ void Delivery::lend_memory(Pass& pass) {
     words += words_of(inflow);
     rows += overlaps ? pass.due[inflow.index].rows : 0;
   }
-  pass.words.resize(std::max(pass.words.size(), words + kLanes));
-  pass.numbers.resize(std::max(pass.numbers.size(), rows + kLanes));
+  pass.words.resize(std::max(pass.words.size(), words));
+  pass.numbers.resize(std::max(pass.numbers.size(), rows));
   words = rows = 0;
   for (const Inflow& inflow : active_) {
     DueRows& due = pass.due[inflow.index];

@@ -13,18 +13,6 @@
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
-#if HWY_TARGET <= HWY_SSE4
-
-// Of a vector of rows.
-HWY_INLINE Words sizes_from(const LocatedSubrows& located, std::size_t first) {
-  const auto half = [&](std::size_t at) MYELIN_INLINE {
-    const hn::Repartition<std::uint64_t, decltype(kWord)> wide;
-    return hn::BitCast(kWord, hn::ShiftRightSame(hn::LoadU(wide, located.sizes + at), located.reader.shift));
-  };
-  return hn::ConcatEven(kWord, half(first + kWidth / 2), half(first)) & hn::Set(kWord, located.reader.mask);
-}
-
-#endif
 #if HWY_TARGET <= HWY_AVX3
 
 class Packer {
@@ -61,7 +49,14 @@ class Packer {
   };
 
   HWY_INLINE bool list(std::size_t first, Quads& quads, std::size_t& count) const {
-    const Words sizes = sizes_from(subrows_.located, first);
+    const LocatedSubrows& located = subrows_.located;
+    const auto half = [&](std::size_t at) MYELIN_INLINE {
+      const hn::Repartition<std::uint64_t, decltype(kWord)> wide;
+      return hn::BitCast(kWord,
+                         hn::ShiftRightSame(hn::LoadU(wide, located.sizes + at), located.reader.shift));
+    };
+    const Words sizes =
+        hn::ConcatEven(kWord, half(first + kWidth / 2), half(first)) & hn::Set(kWord, located.reader.mask);
     if (!hn::AllFalse(kWord, sizes > hn::Set(kWord, kLongest))) return false;
     const Words rows = hn::LoadU(kWord, &subrows_.rows[first]);
     Words places = hn::ShiftLeft<8>(sizes);

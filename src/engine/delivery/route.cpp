@@ -96,8 +96,8 @@ void Route::make_room(std::size_t rows) {
     first_new_ = end_ = kept;
     head_ = 0;
   }
-  if (due_.size() >= end_ + rows + kLanes) return;
-  due_.resize(end_ + rows + kLanes);
+  if (due_.size() >= end_ + rows) return;
+  due_.resize(end_ + rows);
   if (rows_in_word_ != 0) sizes_.resize(due_.size());
   if (rows_in_word_ != 0 && bundle_->is_stored()) places_.resize(due_.size());
 }

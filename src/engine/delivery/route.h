@@ -61,7 +61,7 @@ class Route {
   // when their source's first delay is due.
   std::uint64_t sum(const DueRows& due, std::uint32_t strip, NeuronRange items, int shift,
                     const StripSums& to);
-  // What that would sum, if there are no queues. The arrays can be read kLanes rows past their end.
+  // What that would sum, if there are no queues.
   Subrows subrows(const DueRows& due, std::uint32_t strip, NeuronRange rows, int shift) const;
   // Or this, which drops what is due in a strip.
   void skip(const DueRows& due, std::uint32_t strip, int shift);

@@ -1,15 +1,13 @@
 #include "engine/delivery/short_kernels.h"
 
-#include <bit>
-#include <utility>
+#include <numeric>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "engine/delivery/short_kernels.cpp"
 #include <hwy/foreach_target.h>
 
-#include "engine/delivery/packing-inl.h"
+#include "engine/delivery/batch-inl.h"
 #include "engine/delivery/synapse_draw-inl.h"
-#include "engine/random/generator-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
@@ -17,54 +15,61 @@ namespace myelin::engine::HWY_NAMESPACE {
 #if HWY_TARGET <= HWY_SSE4
 
 inline constexpr hn::Repartition<std::uint16_t, decltype(kWord)> kShort;
-inline constexpr hn::Repartition<std::uint64_t, decltype(kWord)> kLong;
 inline constexpr std::uint32_t kShorts = 2 * kWidth;
 using Shorts = hn::Vec<decltype(kShort)>;
 
-// A *pass* draws up to kPass synapses of a subrow. It is the first two words of their counter, with their
-// number in the first's high byte.
-struct Pass {
-  static constexpr std::uint32_t kCountShift = 24;
+inline constexpr std::uint32_t kRound = 32;       // events that are decoded together
+inline constexpr std::size_t kShortBatch = 1024;  // leaves most of the first-level cache to the sums
 
-  std::uint32_t place;
-  std::uint32_t row;
-  std::size_t count() const { return reinterpret_cast<const std::uint8_t*>(this)[kCountShift / 8]; }
+// A weight is added to the word that holds its sum and the neighbour's. On AMD's processors, a store of half
+// a word costs half as much again.
+struct Round {
+  alignas(64) std::uint32_t addends[kRound];
+  alignas(64) std::uint16_t words[kRound];
+
+  // One of the two vectors of addends from `first` on. They have the words' lanes four by four in turn.
+  HWY_INLINE void add(std::size_t first, std::size_t vector, std::uint32_t* pairs) const {
+#pragma GCC unroll 8
+    for (std::size_t lane = 0; lane < kWidth; lane += 2) {
+      const auto two = loaded<std::uint64_t>(addends + first + vector * kWidth + lane);
+      const auto places = loaded<std::uint32_t>(words + first + lane / 4 * 8 + vector * 4 + lane % 4);
+      pairs[places & 0xffffU] += two;
+      pairs[places >> 16U] += two >> 32U;
+    }
+  }
+
+ private:
+  template <class Whole>
+  static HWY_INLINE Whole loaded(const void* from) {
+    Whole value = 0;
+    std::memcpy(&value, from, sizeof value);
+    asm("" : "+r"(value));  // or it is loaded in halves, and loads are scarce
+    return value;
+  }
 };
 
-inline constexpr std::uint32_t kPass = 32;
-inline constexpr std::size_t kPassesInBatch = 40;
-inline constexpr std::size_t kPassesInList = 8 * kPassesInBatch;
-
-// Events that are drawn and not yet added. Each pass writes all of its lanes, and the next overwrites those
-// that are not real.
+// Rounds wait here between their decoding and their adds, also from one batch or bundle to the next.
 struct Backlog {
-  static constexpr std::size_t kRound = 16;  // added at a time
-  static constexpr std::size_t kLead = 64;   // with fewer behind it, an event may not have reached the cache
-  static constexpr std::size_t kRoom = kLead + kPassesInBatch * kPass + kPass;
+  static constexpr std::size_t kLead = 2;
 
-  alignas(64) std::uint16_t targets[kRoom];
-  alignas(64) std::uint16_t weights[kRoom];
-  std::size_t size = 0;
-  std::uint32_t total = 0;  // of the weights that have been added
-
-  HWY_INLINE void add_round(const std::uint16_t* first, std::uint16_t* sums) const {
-#pragma GCC unroll 8
-    for (std::size_t at = 0; at < kRound; at += 2) {
-      std::uint32_t pair = 0;
-      std::memcpy(&pair, first + kRoom + at, sizeof pair);
-      asm("" : "+r"(pair));  // or it is loaded in halves, and loads are scarce
-      sums[first[at]] += pair;
-      sums[first[at + 1]] += pair >> 16U;
+  // Those before the first add nothing, to different words.
+  Backlog() {
+    for (std::size_t round = 0; round < kLead; ++round) {
+      std::ranges::fill(ring[round].addends, 0);
+      std::iota(ring[round].words, ring[round].words + kRound, 0);
     }
   }
 
-  void add_all(std::uint16_t* sums) {
-    for (std::size_t at = 0; at < size; ++at) {
-      sums[targets[at]] += weights[at];
-      total += weights[at];
+  void add_all(std::uint32_t* pairs) {
+    for (std::size_t round = next; round < next + kLead; ++round) {
+      for (std::size_t at = 0; at < kRound / kWidth; ++at)
+        ring[round % ring.size()].add(at / 2 * kShorts, at % 2, pairs);
     }
-    size = 0;
   }
+
+  std::array<Round, 2 * kLead> ring;
+  std::size_t next = 0;
+  std::uint32_t total = 0;  // of the weights
 };
 
 // Of each two neighbours, taken as signed.
@@ -72,206 +77,161 @@ HWY_INLINE Words pair_sums(Shorts values) {
   return {MYELIN_X86(madd_epi16)(values.raw, hn::Set(kShort, 1).raw)};
 }
 
-// The same targets and weights as Decoder's, from the halves of the words. The whole is a chain of 60 cycles,
-// which would clog the processor, so each call takes three passes a step on.
-class PassDraw {
+// The same targets and weights as Decoder's, from the halves of the words. That is a long chain of
+// instructions, which would clog the processor, so it comes in two steps that are a round apart.
+class ShortDecoder {
  public:
-  HWY_INLINE PassDraw(const Subrows& subrows, const Pass* first)
-      : generator_(subrows.bundle.key, {0, 0, subrows.bundle.strips_before() + subrows.strip, 0}),
-        // Every other quad, since split() interleaves two vectors' quads.
-        start_(generator_.keyed(hn::ShiftRight<1>(hn::Iota(kWord, 0)) & in_quads({~0U, 0, 0, 0}))),
-        width_(hn::Set(kShort, subrows.bundle.slots_of_strip(subrows.strip).size())),
+  struct Split {
+    Shorts targets;
+    Shorts fractions;
+  };
+
+  HWY_INLINE explicit ShortDecoder(const Subrows& subrows)
+      : width_(hn::Set(kShort, subrows.bundle.slots_of_strip(subrows.strip).size())),
         offset_(hn::Set(kShort, subrows.bundle.weights.coarse.offset)),
         scale_(hn::Set(kShort, subrows.bundle.weights.coarse.scale)),
-        factor_(hn::Set(kShort, 1U << subrows.shift)) {
-    draw_words(first[0]);
-    split();
-    draw_words(first[1]);
-  }
-
-  // Writes the events of `pass`, and reads the two passes after it.
-  HWY_INLINE void write(const Pass* pass, std::uint16_t* targets, std::uint16_t* weights) {
-#pragma GCC unroll 4
-    for (std::size_t vector = 0; vector < kVectors; ++vector) {
-      hn::StoreU(targets_[vector], kShort, targets + vector * kShorts);
-      hn::StoreU(weights_of(fractions_[vector]), kShort, weights + vector * kShorts);
-    }
-    split();
-    draw_words(pass[2]);
-  }
-
-  HWY_INLINE void unswitched(const auto& loop) const { generator_.unswitched(loop); }
-
- private:
-  static constexpr std::size_t kVectors = kPass / kShorts;
-
-  static HWY_INLINE Words in_quads(const Quad& quad) { return hn::LoadDup128(kWord, quad.data()); }
-
-  HWY_INLINE void draw_words(const Pass& pass) {
-    const Words counter = (hn::BitCast(kWord, hn::Set(kLong, std::bit_cast<std::uint64_t>(pass))) &
-                           in_quads({(1U << Pass::kCountShift) - 1, ~0U, 0, 0})) ^
-                          start_;
-#pragma GCC unroll 4
-    for (std::uint32_t vector = 0; vector < kVectors; ++vector) {
-      const std::uint32_t quad = vector * kShorts / 4;
-      even_[vector] = generator_.rounds(counter ^ in_quads({quad, 0, 0, 0}));
-      odd_[vector] = generator_.rounds(counter ^ in_quads({quad + 1, 0, 0, 0}));
-    }
-  }
+        factor_(hn::Set(kShort, 1U << subrows.shift)) {}
 
   // A word times the width has 48 bits: the target, the fraction that draws the weight, and 16 more.
-  HWY_INLINE void split() {
-    const auto halves_apart = [](Words words) MYELIN_INLINE {
-      return hn::BitCast(
-          kLong, hn::TableLookupBytes(words, in_quads({0x05040100, 0x0d0c0908, 0x07060302, 0x0f0e0b0a})));
+  HWY_INLINE Split split(const std::uint32_t* words) const {
+    const hn::Repartition<std::uint64_t, decltype(kWord)> wide;
+    const auto halves_apart = [&](const std::uint32_t* some) MYELIN_INLINE {
+      alignas(16) static constexpr Quad kOrder = {0x05040100, 0x0d0c0908, 0x07060302, 0x0f0e0b0a};
+      return hn::BitCast(wide,
+                         hn::TableLookupBytes(hn::Load(kWord, some), hn::LoadDup128(kWord, kOrder.data())));
     };
-#pragma GCC unroll 4
-    for (std::size_t vector = 0; vector < kVectors; ++vector) {
-      const auto even = halves_apart(even_[vector]);
-      const auto odd = halves_apart(odd_[vector]);
-      const Shorts high = hn::BitCast(kShort, hn::InterleaveUpper(kLong, even, odd));
-      const Shorts below = hn::MulHigh(hn::BitCast(kShort, hn::InterleaveLower(kLong, even, odd)), width_);
-      const Shorts middle = high * width_;
-      const Shorts fraction = fractions_[vector] = middle + below;
-      const Shorts target = hn::MulHigh(high, width_);
+    const auto first = halves_apart(words);
+    const auto second = halves_apart(words + kWidth);
+    const Shorts high = hn::BitCast(kShort, hn::InterleaveUpper(wide, first, second));
+    const Shorts below = hn::MulHigh(hn::BitCast(kShort, hn::InterleaveLower(wide, first, second)), width_);
+    const Shorts middle = high * width_;
+    const Shorts fractions = middle + below;
+    const Shorts targets = hn::MulHigh(high, width_);
 #if HWY_TARGET <= HWY_AVX3
-      targets_[vector] = hn::IfThenElse(fraction < below, target + hn::Set(kShort, 1), target);
+    return {hn::IfThenElse(fractions < below, targets + hn::Set(kShort, 1), targets), fractions};
 #else
-      // `below` is under 2^15, so a carry clears the high bit.
-      targets_[vector] = target + hn::ShiftRight<15>(hn::AndNot(fraction, middle));
+    // `below` is under 2^15, so a carry clears the high bit.
+    return {targets + hn::ShiftRight<15>(hn::AndNot(fractions, middle)), fractions};
 #endif
-    }
   }
 
-  HWY_INLINE Shorts weights_of(Shorts fractions) const {
+  HWY_INLINE Shorts weights(const Split& split) const {
     const Shorts factors =
         hn::Set(kShort, Coarse::kBell.byte_factors[3] << 8U | Coarse::kBell.byte_factors[2]);
-    const Shorts bell = {
-        MYELIN_X86(maddubs_epi16)(factors.raw, byte_levels(hn::BitCast(kWord, fractions)).raw)};
-    return hn::MulHigh(bell + offset_, scale_) * factor_;
+    const auto levels = byte_levels(hn::BitCast(kWord, split.fractions));
+    return hn::MulHigh(Shorts{MYELIN_X86(maddubs_epi16)(factors.raw, levels.raw)} + offset_, scale_) *
+           factor_;
   }
 
-  Generator generator_;
-  Words start_;
+  // The index of the word that each lane of split() comes from.
+  static HWY_INLINE Shorts origins() {
+    const Shorts lanes = hn::Iota(kShort, 0);
+    return (hn::ShiftRight<1>(lanes) & hn::Set(kShort, 0xc)) + (lanes & hn::Set(kShort, 3)) +
+           (lanes & hn::Set(kShort, 4)) * hn::Set(kShort, kWidth / 4);
+  }
+
+ private:
   Shorts width_;
   Shorts offset_;
   Shorts scale_;
   Shorts factor_;
-  // Between the steps.
-  Words even_[kVectors];
-  Words odd_[kVectors];
-  Shorts targets_[kVectors];
-  Shorts fractions_[kVectors];
 };
 
-// Drawing keeps the vector units busy and adding the others, so one loop does both. Returns the events drawn.
-HWY_NOINLINE std::size_t sum_passes(const Subrows& subrows, std::span<const Pass> passes, Backlog& backlog,
-                                    std::uint16_t* sums, Upcoming& upcoming) {
-  PassDraw draw(subrows, passes.data());
-  Words total = hn::Zero(kWord);
-  std::size_t events = 0;
-  for (const Pass *pass = passes.data(), *last = pass + passes.size(); pass < last;) {
-    const Pass* const end = pass + std::min<std::size_t>(kPassesInBatch, last - pass);
-    std::uint16_t* filled = backlog.targets + backlog.size;
-    const std::uint16_t* ripe = backlog.targets + Backlog::kLead;  // kLead past the next event to add
-    const auto add_round = [&]() MYELIN_INLINE {
-      backlog.add_round(ripe - Backlog::kLead, sums);
-      ripe += Backlog::kRound;
-    };
-    const auto take_pass = [&]() MYELIN_INLINE {
-      if (HWY_LIKELY(ripe <= filled)) add_round();
-      draw.write(pass, filled, filled + Backlog::kRoom);
-      filled += pass++->count();
-    };
-    const std::span<const char> fetched = upcoming.take((end - pass) * kCacheLine);
-    draw.unswitched([&]() MYELIN_INLINE {
-      for (const char* line = fetched.data(); line < fetched.data() + fetched.size(); line += kCacheLine) {
-        __builtin_prefetch(line, 0, 2);
-        take_pass();
-      }
-      while (pass < end) take_pass();
-    });
-    while (ripe <= filled) add_round();
-
-    const std::size_t added = ripe - Backlog::kLead - backlog.targets;
-    std::size_t at = 0;
-    for (; at + kShorts <= added; at += kShorts) total += pair_sums(hn::Load(kShort, backlog.weights + at));
-    if constexpr (kShorts > Backlog::kRound)
-      total += pair_sums(
-          hn::IfThenElseZero(hn::FirstN(kShort, added - at), hn::Load(kShort, backlog.weights + at)));
-#pragma GCC unroll 8
-    for (at = 0; at < Backlog::kLead; at += kShorts) {
-      hn::Store(hn::LoadU(kShort, backlog.targets + added + at), kShort, backlog.targets + at);
-      hn::Store(hn::LoadU(kShort, backlog.weights + added + at), kShort, backlog.weights + at);
-    }
-    events += filled - backlog.targets - backlog.size;
-    backlog.size = filled - backlog.targets - added;
-  }
-  backlog.total += hn::GetLane(hn::SumOfLanes(kWord, total));
-  return events;
+HWY_INLINE void put(Shorts targets, Shorts weights, Round& round, std::size_t first) {
+#if HWY_TARGET <= HWY_AVX3
+  const Shorts odd = hn::IfThenElseZero(hn::TestBit(targets, hn::Set(kShort, 1)), weights);
+#else
+  const Shorts odd = {MYELIN_X86(sign_epi16)(weights.raw, (targets & hn::Set(kShort, 1)).raw)};
+#endif
+  const Shorts even = weights ^ odd;
+  hn::Store(hn::BitCast(kWord, hn::InterleaveLower(kShort, even, odd)), kWord, round.addends + first);
+  hn::Store(hn::BitCast(kWord, hn::InterleaveUpper(kShort, even, odd)), kWord,
+            round.addends + first + kWidth);
+  hn::Store(hn::ShiftRight<1>(targets), kShort, round.words + first);
 }
 
-// Reads up to kLanes rows past the last.
-HWY_NOINLINE std::uint64_t sum_rows(const Subrows& subrows, Backlog& backlog, std::uint16_t* sums,
-                                    Upcoming& upcoming) {
-  Pass passes[kPassesInList + kWidth + 2];
-  std::size_t listed = 0;
-  std::uint64_t events = 0;
-  const auto sum_listed = [&]() MYELIN_INLINE {
-    passes[listed] = passes[listed + 1] = {};
-    events += sum_passes(subrows, {passes, std::exchange(listed, 0)}, backlog, sums, upcoming);
-  };
-  const std::size_t count = subrows.rows.size();
-  const std::uint32_t usual = subrows.bundle.usual_subrow;
-  for (std::size_t first = 0; first < count; first += kWidth) {
-    const Words rows = hn::LoadU(kWord, subrows.rows.data() + first);
-    Ints left = hn::IfThenElseZero(hn::FirstN(kInt, std::min<std::size_t>(count - first, kWidth)),
-                                   hn::BitCast(kInt, sizes_from(subrows.located, first)));
-    for (std::uint32_t drawn = 0;; drawn += kPass, left -= hn::Set(kInt, kPass)) {
-      const Mask more = hn::RebindMask(kFloat, left > hn::Zero(kInt));
-      // Going on for as long as a usual subrow lasts keeps this predictable.
-      if (drawn >= usual && hn::AllFalse(kFloat, more)) break;
-      const Words places =
-          hn::ShiftLeft<Pass::kCountShift>(hn::BitCast(kWord, hn::Min(left, hn::Set(kInt, kPass)))) |
-          hn::Set(kWord, drawn / 4);
-      const auto order = hn::IndicesFromVec(kWord, marked_lanes(more));
-      hn::StoreInterleaved2(hn::TableLookupLanes(places, order), hn::TableLookupLanes(rows, order), kWord,
-                            &passes[listed].place);
-      listed += hn::CountTrue(kFloat, more);
-      if (HWY_UNLIKELY(listed + kWidth > kPassesInList)) sum_listed();
-    }
-  }
-  if (listed != 0) sum_listed();
-  return events;
-}
-
-// For a whole number of passes.
-HWY_NOINLINE std::uint32_t total_of(std::span<const std::uint16_t> sums) {
-  constexpr std::uint32_t kHalfway = 1U << 15U;
-  Words total = hn::Zero(kWord);
+// Decoding keeps the vector units busy and adding the others, so one loop does both, on different synapses.
+HWY_NOINLINE void sum_short_batch(const Subrows& subrows, const std::uint32_t* words, std::size_t size,
+                                  Backlog& backlog, std::uint32_t* pairs, Upcoming& upcoming) {
+  constexpr std::size_t kVectors = kRound / kShorts;
+  ShortDecoder decoder(subrows);
+  ShortDecoder::Split splits[kVectors];
 #pragma GCC unroll 4
-  for (std::size_t at = 0; at < sums.size(); at += kShorts)
-    total += pair_sums(hn::Load(kShort, &sums[at]) ^ hn::Set(kShort, kHalfway));
-  return hn::GetLane(hn::SumOfLanes(kWord, total)) + sums.size() * kHalfway;
+  for (std::size_t vector = 0; vector < kVectors; ++vector)
+    splits[vector] = decoder.split(words + vector * kShorts);
+  Words total = hn::Zero(kWord);
+  std::size_t next = backlog.next;
+  const std::uint32_t* const end = words + size;
+  const auto take_round = [&](bool is_last) MYELIN_INLINE {
+    const Round& ripe = backlog.ring[next];
+    Round& fresh = backlog.ring[next ^ Backlog::kLead];
+#pragma GCC unroll 4
+    for (std::size_t first = 0; first < kRound; first += kShorts) {
+      ShortDecoder::Split& split = splits[first / kShorts];
+      ripe.add(first, 0, pairs);
+      Shorts weights = decoder.weights(split);
+      if (is_last) {
+        const Shorts origins = ShortDecoder::origins() + hn::Set(kShort, first);
+        weights = hn::IfThenElseZero(origins < hn::Set(kShort, end - words), weights);
+      }
+      total += pair_sums(weights);
+      put(split.targets, weights, fresh, first);
+      ripe.add(first, 1, pairs);
+      if (!is_last) split = decoder.split(words + kRound + first);
+    }
+    words += kRound;
+    next = (next + 1) % backlog.ring.size();
+  };
+  constexpr std::size_t kFetched = 2 * kCacheLine;  // in a round
+  const std::span<const char> fetched = upcoming.take(size / kRound * kFetched);
+  for (std::size_t byte = 0; byte < fetched.size(); byte += kFetched) {
+    __builtin_prefetch(fetched.data() + byte, 0, 2);
+    __builtin_prefetch(fetched.data() + byte + kCacheLine, 0, 2);
+    take_round(false);
+  }
+  while (words + kRound <= end) take_round(false);
+  if (words < end) take_round(true);
+  backlog.next = next;
+  backlog.total += hn::GetLane(hn::SumOfLanes(kWord, total));
 }
 
-bool sum_all(std::span<ShortSubrows> all, std::uint16_t* sums, std::uint32_t origin, Upcoming& upcoming) {
-  Backlog backlog;
+// For a whole number of vectors.
+HWY_NOINLINE std::uint32_t total_of(std::span<const std::uint32_t> pairs) {
+  Words total = hn::Zero(kWord);
+  const Words halfway = hn::Set(kWord, 0x8000'8000);
+#pragma GCC unroll 4
+  for (std::size_t at = 0; at < pairs.size(); at += kWidth)
+    total += pair_sums(hn::BitCast(kShort, hn::Load(kWord, &pairs[at]) ^ halfway));
+  return hn::GetLane(hn::SumOfLanes(kWord, total)) + (pairs.size() << 16U);
+}
+
+bool sum_all(std::span<ShortSubrows> all, std::uint32_t* pairs, std::uint32_t origin, Upcoming& upcoming) {
+  Batch batch;
   NeuronRange touched;
-  std::uint16_t* of_strip = nullptr;
+  std::uint32_t total = 0;
   std::uint64_t most = 0;
-  for (auto& [subrows, slots, events] : all) {
-    if (sums + (slots.first - origin) != of_strip) backlog.add_all(of_strip);
-    of_strip = sums + (slots.first - origin);
-    events = sum_rows(subrows, backlog, of_strip, upcoming);
-    most += events * subrows.bundle.weights.largest << subrows.shift;
-    touched = hull(touched, slots);
+  for (auto each = all.begin(); each != all.end();) {
+    Backlog backlog;
+    const std::uint32_t first = each->slots.first;
+    std::uint32_t* const of_strip = pairs + (first - origin) / 2;
+    for (; each != all.end() && each->slots.first == first; ++each) {
+      const Subrows& subrows = each->subrows;
+      const auto fill = batch_filler<RedrawnSupply>(subrows.bundle.usual_subrow);
+      for (Cursor cursor{.enough = kShortBatch}; cursor.index < subrows.rows.size();) {
+        const std::size_t size = fill(subrows, cursor, batch);
+        sum_short_batch(subrows, batch.words, size, backlog, of_strip, upcoming);
+        each->events += size;
+      }
+      most += each->events * subrows.bundle.weights.largest << subrows.shift;
+      touched = hull(touched, each->slots);
+    }
+    backlog.add_all(of_strip);
+    total += backlog.total;
   }
-  backlog.add_all(of_strip);
-  const std::span whole(sums + round_down(touched.first - origin, kPass),
-                        sums + round_up(touched.last - origin, kPass));
+  const std::span whole(pairs + round_down(touched.first - origin, 2 * kLanes) / 2,
+                        pairs + round_up(touched.last - origin, 2 * kLanes) / 2);
   // The totals themselves must not wrap.
-  if (most <= UINT32_MAX && total_of(whole) == backlog.total) return true;
+  if (most <= UINT32_MAX && total_of(whole) == total) return true;
   std::ranges::fill(whole, 0);
   return false;
 }
@@ -279,7 +239,7 @@ bool sum_all(std::span<ShortSubrows> all, std::uint16_t* sums, std::uint32_t ori
 #else
 
 // Without AES instructions, nearly all the time goes into drawing.
-bool sum_all(std::span<ShortSubrows> /*all*/, std::uint16_t* /*sums*/, std::uint32_t /*origin*/,
+bool sum_all(std::span<ShortSubrows> /*all*/, std::uint32_t* /*pairs*/, std::uint32_t /*origin*/,
              Upcoming& /*upcoming*/) {
   return false;
 }
@@ -294,8 +254,8 @@ namespace myelin::engine {
 
 HWY_EXPORT(sum_all);
 
-bool sum_short(std::span<ShortSubrows> all, std::uint16_t* sums, std::uint32_t origin, Upcoming& upcoming) {
-  return HWY_DYNAMIC_DISPATCH(sum_all)(all, sums, origin, upcoming);
+bool sum_short(std::span<ShortSubrows> all, std::uint32_t* pairs, std::uint32_t origin, Upcoming& upcoming) {
+  return HWY_DYNAMIC_DISPATCH(sum_all)(all, pairs, origin, upcoming);
 }
 
 }  // namespace myelin::engine

@@ -25,7 +25,7 @@ class Delivery::Summer {
     const Strip& strip = window_.strips[index];
     const Inflow& inflow = inflow_of(strip);
     if (inflow.bundle.weights.kind == Weights::Kind::kCoarse && inflow.shift <= ShortPlan::kMostShift &&
-        holds(slots_, strip.slots)) {
+        holds(slots_, strip.slots) && strip.slots.first % 2 == 0) {
       workspace_.coarse_rows.emplace_back(index, items);
     } else {
       add_wide(strip, items);
@@ -127,7 +127,7 @@ class Delivery::Summer {
                      strip.slots});
     }
     PartialSums& sums = open(true);
-    if (!sum_short(all, reinterpret_cast<std::uint16_t*>(sums.sums), sums.origin, upcoming_)) {
+    if (!sum_short(all, sums.sums, sums.origin, upcoming_)) {
       workspace_.space.drop(sums);
       return false;
     }

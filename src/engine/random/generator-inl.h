@@ -70,21 +70,8 @@ class Generator {
   }
 
   // The quads of the base with these bits flipped. Its first word must be 0.
-  HWY_INLINE Words draw(Words flipped) const { return rounds(keyed(flipped)); }
-  // The same in two steps, between which more bits can be flipped.
-  HWY_INLINE Words keyed(Words flipped) const { return hn::AndNot(only<0>(~0U), base_) ^ keys_[0] ^ flipped; }
-  HWY_INLINE Words rounds(Words state) const {
-#if HWY_TARGET == HWY_AVX3_DL || HWY_TARGET == HWY_AVX2
-    // Highway has no target for AVX2 with wide AES, which most such processors have.
-    if (HWY_TARGET == HWY_AVX3_DL || HWY_LIKELY(wide_)) {
-#pragma GCC unroll 4
-      for (std::size_t round = 1; round < kRounds; ++round)
-        asm("vaesenc %1, %0, %0" : "+v"(state.raw) : "vm"(keys_[round].raw));
-      asm("vaesenclast %1, %0, %0" : "+v"(state.raw) : "vm"(keys_[kRounds].raw));
-      return state;
-    }
-#endif
-    return by_quads(kWord, state);
+  HWY_INLINE Words draw(Words flipped) const {
+    return rounds(hn::AndNot(only<0>(~0U), base_) ^ keys_[0] ^ flipped);
   }
 
   // Writes kLeastDrawn words from the base plus a counter that has the first round's key in it already.
@@ -109,6 +96,20 @@ class Generator {
     } else {
       hn::StoreU(drawn, tag, to);
     }
+  }
+
+  HWY_INLINE Words rounds(Words state) const {
+#if HWY_TARGET == HWY_AVX3_DL || HWY_TARGET == HWY_AVX2
+    // Highway has no target for AVX2 with wide AES, which most such processors have.
+    if (HWY_TARGET == HWY_AVX3_DL || HWY_LIKELY(wide_)) {
+#pragma GCC unroll 4
+      for (std::size_t round = 1; round < kRounds; ++round)
+        asm("vaesenc %1, %0, %0" : "+v"(state.raw) : "vm"(keys_[round].raw));
+      asm("vaesenclast %1, %0, %0" : "+v"(state.raw) : "vm"(keys_[kRounds].raw));
+      return state;
+    }
+#endif
+    return by_quads(kWord, state);
   }
 
   template <class Tag>

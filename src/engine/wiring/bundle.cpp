@@ -154,9 +154,8 @@ Bundle outline(const Projection& projection, const Subset& subset, const SlotLay
 // Only where that saves time. The targets are the same either way.
 void coarsen(const Projection& projection, const SlotLayout& layout, Bundle& bundle) {
   constexpr double kLeastCoarse = 65'536;
-  constexpr double kMostCoarseDegree = 1 << 24;  // a pass counts a subrow's quads in 24 bits
   if (!projection.is_redrawn() || projection.plasticity || layout.module().steps > 1 || bundle.is_queued() ||
-      projection.synapses() < kLeastCoarse || bundle.degree > kMostCoarseDegree ||
+      projection.synapses() < kLeastCoarse ||
       std::min(bundle.strip_width, bundle.targets.size()) > Coarse::kWidestStrip ||
       bundle.degree / bundle.rows_per_source * bundle.strip_share() < kWorthwhileSubrow)
     return;

@@ -32,11 +32,13 @@ std::string sources_firing_once(const std::vector<bool>& fires) {
 }
 
 // The model's sources fire at once onto m.t, whose cells must then hold the sums of the listed weights.
-void expect_listed_input(const std::vector<bool>& fires, const std::string& rest) {
-  const Model model = seeded(sources_firing_once(fires) + rest + probe("m.t"));
-  std::vector<double> sums(model.probes[0].of.size());
+void expect_listed_input(const std::vector<bool>& fires, const std::string& rest,
+                         const char* probed = "m.t") {
+  const Model model = seeded(sources_firing_once(fires) + rest + probe(probed));
+  const NeuronRange cells = extent(model.probes[0].of);
+  std::vector<double> sums(model.modules[0].size());
   for (std::uint32_t index = 0; index < model.projections.size(); ++index) {
-    const NeuronId first = extent(model.projections[index].to).first - fires.size();
+    const NeuronId first = extent(model.projections[index].to).first;
     for (const Synapse& synapse : synapses_of(model, index))
       sums[first + synapse.target] += fires[synapse.source] ? synapse.weight : 0;
   }
@@ -50,8 +52,9 @@ void expect_listed_input(const std::vector<bool>& fires, const std::string& rest
     run.step();
     run.step();
     const std::vector<float>& probes = run.outputs()[0].probes;
-    for (std::size_t cell = 0; cell < sums.size(); ++cell)
-      ASSERT_NEAR(probes[cell], sums[cell], 3e-7 * sums[cell]) << set << ", cell " << cell;
+    for (std::size_t cell = 0; cell < cells.size(); ++cell)
+      ASSERT_NEAR(probes[cell], sums[cells.first + cell], 3e-7 * sums[cells.first + cell])
+          << set << ", cell " << cell;
     if (first.empty()) first = probes;
     EXPECT_TRUE(probes == first) << set;
   }
@@ -106,7 +109,8 @@ TEST(CoarseWeights, AreOnlyForManyStaticSynapsesUnderNumerics4) {
   EXPECT_FALSE(is_coarse(model("{fixed_outdegree = 100}"), 3));
   EXPECT_FALSE(is_coarse(model("{fixed_outdegree = 60}")));
   EXPECT_FALSE(is_coarse(model("{fixed_indegree = 100}")));
-  EXPECT_FALSE(is_coarse(model("{fixed_outdegree = 100}", "plasticity = {rule = 'stdp', w_max = 0.04}\n")));
+  EXPECT_FALSE(is_coarse(
+      model("{fixed_outdegree = 100}", "plasticity = {rule = 'stdp', w_max = 0.04, delay_is = 'axonal'}\n")));
 }
 
 TEST(CoarseWeights, LeaveTheTargetsAndDelaysAsTheyAre) {
@@ -161,13 +165,14 @@ TEST(ShortSums, JoinThoseOfOtherUnitsStripsAndPrecisions) {
                                            {"m.t", 200, "{normal = [0.011, 0.001]}"},
                                            {"m.t", 40, "{normal = [0.007, 0.001]}"},
                                            {"m.t[5:30001]", 300, "{normal = [0.03, 0.002]}"},
+                                           {"m.t[6:30001]", 300, kSpread},
                                            {"m.t[9000:9033]", 50, kSpread},
                                            {"m.t", 500, "{normal = [0.3, 0.02]}"},
                                            {"m.t[0:20000]", 100, "0.0123457"}})
     rest += projection("m.s", to, fmt::format("{{fixed_outdegree = {}}}", degree), weight, 1);
   std::vector<bool> fires(2000);
   for (std::size_t source = 0; source < fires.size(); source += 3) fires[source] = true;
-  expect_listed_input(fires, rest);
+  for (const char* probed : {"m.t[0:16000]", "m.t[19001:35001]"}) expect_listed_input(fires, rest, probed);
 }
 
 }  // namespace
