@@ -118,7 +118,7 @@ class ShortDecoder {
   HWY_INLINE Shorts weights(const Split& split) const {
     const Shorts factors =
         hn::Set(kShort, Coarse::kBell.byte_factors[3] << 8U | Coarse::kBell.byte_factors[2]);
-    const auto levels = byte_levels(hn::BitCast(kWord, split.fractions));
+    const auto levels = byte_levels<Coarse>(hn::BitCast(kWord, split.fractions));
     return hn::MulHigh(Shorts{MYELIN_X86(maddubs_epi16)(factors.raw, levels.raw)} + offset_, scale_) *
            factor_;
   }

@@ -48,6 +48,7 @@ HWY_INLINE Words nearest(Floats values) { return {MYELIN_X86(cvtps_epi32)(values
 HWY_INLINE Words times_halves(Words a, Words b) { return {MYELIN_X86(mulhi_epu16)(a.raw, b.raw)}; }
 
 // For each byte, the sum of its two levels.
+template <class Levels>
 HWY_INLINE auto byte_levels(Words words) {
   const hn::Repartition<std::int8_t, decltype(kWord)> bytes;
   const auto levels = [&](const auto& table, Words halves) MYELIN_INLINE {
@@ -58,7 +59,7 @@ HWY_INLINE auto byte_levels(Words words) {
     return hn::TableLookupBytes(repeated, hn::BitCast(bytes, halves & hn::Set(kWord, 0x0f0f0f0f)));
 #endif
   };
-  return levels(Bell::kLow, words) + levels(Bell::kHigh, hn::ShiftRight<4>(words));
+  return levels(Levels::kLow, words) + levels(Levels::kHigh, hn::ShiftRight<4>(words));
 }
 
 // Bell::at().
@@ -68,8 +69,9 @@ class Bells {
       : of_bytes_(hn::Set(kWord, std::bit_cast<std::uint32_t>(bell.byte_factors))),
         of_pairs_(hn::Set(kWord, std::bit_cast<std::uint32_t>(bell.pair_factors))) {}
 
+  template <class Levels = Bell>
   HWY_INLINE Ints at(Words words) const {
-    return {MYELIN_X86(madd_epi16)(MYELIN_X86(maddubs_epi16)(of_bytes_.raw, byte_levels(words).raw),
+    return {MYELIN_X86(madd_epi16)(MYELIN_X86(maddubs_epi16)(of_bytes_.raw, byte_levels<Levels>(words).raw),
                                    of_pairs_.raw)};
   }
 
@@ -111,8 +113,9 @@ class Bells {
  public:
   explicit Bells(const Bell& bell) : bell_(bell) {}
 
+  template <class Levels = Bell>
   Ints at(Words words) const {
-    return hn::BitCast(kInt, each_lane(words, [&](std::uint32_t word) { return bell_.at(word); }));
+    return hn::BitCast(kInt, each_lane(words, [&](std::uint32_t word) { return bell_.at<Levels>(word); }));
   }
 
  private:
@@ -158,7 +161,7 @@ class WeightDraw {
                           : kKind == Kind::kNormal ? rounded(line(hn::ConvertTo(kFloat, bell_)))
                           : kKind == Kind::kPower  ? whole_power()
                                                    : lognormal();
-    bell_ = bells_.at(stirred);
+    bell_ = bells_.at<std::conditional_t<kKind == Kind::kCoarse, Coarse, Bell>>(stirred);
     return weights;
   }
 

@@ -81,9 +81,11 @@ void set_normal(Weights& weights, double mean, double deviation) {
 constexpr double squared(double x) { return x * x; }
 
 // Of a byte's two levels together.
+template <class Levels>
 constexpr double kByteVariance = [] {
   double sum = 0;
-  for (std::size_t half = 0; half < 16; ++half) sum += squared(Bell::kLow[half]) + squared(Bell::kHigh[half]);
+  for (std::size_t half = 0; half < 16; ++half)
+    sum += squared(Levels::kLow[half]) + squared(Levels::kHigh[half]);
   return sum / 16;
 }();
 
@@ -92,7 +94,7 @@ std::pair<double, double> mean_and_deviation(Coarse coarse) {
   std::array<std::int16_t, 256> low{};
   std::array<std::int16_t, 256> high{};
   for (std::uint32_t byte = 0; byte < 256; ++byte) {
-    const int level = Bell::kLow[byte & 15U] + Bell::kHigh[byte >> 4U];
+    const int level = Coarse::kLow[byte & 15U] + Coarse::kHigh[byte >> 4U];
     low[byte] = static_cast<std::int16_t>(level * Coarse::kBell.byte_factors[2]);
     high[byte] = static_cast<std::int16_t>(level * Coarse::kBell.byte_factors[3]);
   }
@@ -118,12 +120,12 @@ std::pair<double, double> mean_and_deviation(Coarse coarse) {
 double Bell::deviation() const {
   double sum = 0;
   for (std::size_t byte = 0; byte < 4; ++byte) sum += squared(byte_factors[byte] * pair_factors[byte / 2]);
-  return std::sqrt(sum * kByteVariance);
+  return std::sqrt(sum * kByteVariance<Bell>);
 }
 
 // The four bytes must count about equally for the sum to be normal, but not exactly, or it would be coarse.
 std::optional<Bell> Bell::with_deviation(double deviation, double tolerance) {
-  const double even = deviation / std::sqrt(4 * kByteVariance);  // each byte's factor, were they equal
+  const double even = deviation / std::sqrt(4 * kByteVariance<Bell>);  // each byte's factor, were they equal
   const auto pair = static_cast<std::int16_t>(std::ceil(even / kUsualByteFactor));
   if (pair < 2) return std::nullopt;
   const auto other_pair = static_cast<std::int16_t>(pair + 1);
@@ -163,8 +165,9 @@ std::optional<Weights> coarse_weights_of(const Distribution& distribution) {
   constexpr double kMeanTolerance = 5e-5;
   constexpr double kDeviationTolerance = 3e-3;
   if (distribution.kind != Distribution::Kind::kNormal || distribution.b == 0) return std::nullopt;
-  const double reach = Coarse::kBell.reach();
-  const double spread = Coarse::kBell.deviation();
+  const double reach = Coarse::kBell.at<Coarse>(UINT32_MAX);
+  const double spread = std::sqrt(kByteVariance<Coarse> * (squared(Coarse::kBell.byte_factors[2]) +
+                                                           squared(Coarse::kBell.byte_factors[3])));
   const double size = std::abs(distribution.a);
   const int exponent = bits_of(1.01 * (size + distribution.b * reach / spread)) - Coarse::kBits;
   if (exponent < kLeastExponent) return std::nullopt;

@@ -28,10 +28,12 @@ struct Bell {
 
   bool operator==(const Bell&) const = default;
   double deviation() const;
+  template <class Levels = Bell>
   std::int32_t at(std::uint32_t word) const {
     std::int32_t sum = 0;
     for (std::size_t byte = 0; byte < 4; ++byte, word >>= 8U) {
-      sum += (kLow[word & 15U] + kHigh[word >> 4U & 15U]) * byte_factors[byte] * pair_factors[byte / 2];
+      sum += (Levels::kLow[word & 15U] + Levels::kHigh[word >> 4U & 15U]) * byte_factors[byte] *
+             pair_factors[byte / 2];
     }
     return sum;
   }
@@ -53,10 +55,14 @@ struct Power {
 };
 
 // A normal weight of at most kBits, from only 16 random bits: the high ones that the choice of its target
-// leaves over. Their bell ends at 4.29 deviations, and its distribution function is within 1.4e-3.
+// leaves over. Their bell ends at 4.3 deviations, and its distribution function is within 4e-4.
 struct Coarse {
   static constexpr int kBits = 9;
-  static constexpr Bell kBell = {{0, 0, 29, 34}, {0, 1}};
+  static constexpr std::array<std::int8_t, 16> kLow = {-59, -44, -33, -24, -18, -15, -10, -3,
+                                                       3,   10,  15,  18,  24,  33,  44,  59};
+  static constexpr std::array<std::int8_t, 16> kHigh = {-58, -21, -14, -9, -7, -5, -3, -2,
+                                                        2,   3,   5,   7,  9,  14, 21, 58};
+  static constexpr Bell kBell = {{0, 0, 29, 32}, {0, 1}};
   static constexpr std::uint32_t kWidestStrip = 32'768;  // that leaves enough bits over
 
   std::uint16_t offset = 0;
@@ -64,7 +70,7 @@ struct Coarse {
 
   bool operator==(const Coarse&) const = default;
   std::uint32_t at(std::uint16_t bits) const {
-    return static_cast<std::uint32_t>(kBell.at(std::uint32_t{bits} << 16U) + offset) * scale >> 16U;
+    return static_cast<std::uint32_t>(kBell.at<Coarse>(std::uint32_t{bits} << 16U) + offset) * scale >> 16U;
   }
 };
 

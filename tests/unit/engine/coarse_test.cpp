@@ -63,7 +63,7 @@ void expect_listed_input(const std::vector<bool>& fires, const std::string& rest
 TEST(CoarseWeights, HaveTheirMeanDeviationAndShape) {
   for (int step = 0; step < 400; ++step) {
     const double mean = 1e-4 * std::pow(1.037, step);
-    const double deviation = mean / (4.4 + step % 53 / 2.0);
+    const double deviation = mean / (4.5 + step % 53 / 2.0);
     const std::optional<Weights> weights = coarse_normal(step % 2 == 0 ? mean : -mean, deviation);
     if (!weights) {
       EXPECT_GT(std::abs(mean / deviation - 15), 10) << mean << " " << deviation;
@@ -81,7 +81,7 @@ TEST(CoarseWeights, HaveTheirMeanDeviationAndShape) {
     for (std::size_t units = 0; units < shares.size(); ++units) {
       first += shares[units] * score(units);
       second += shares[units] * score(units) * score(units);
-      ASSERT_NEAR(below += shares[units], std::erfc(-score(units + 0.5) / std::sqrt(2)) / 2, 2.5e-3);
+      ASSERT_NEAR(below += shares[units], std::erfc(-score(units + 0.5) / std::sqrt(2)) / 2, 1e-3);
     }
     EXPECT_LT(std::abs(first) * deviation / mean, 1e-4);
     EXPECT_NEAR(std::sqrt(second - first * first), 1, 5e-3);

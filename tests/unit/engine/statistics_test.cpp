@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <random>
 
 #include "unit/engine/simulation.h"
 #include "unit/engine/statistics.h"
@@ -130,10 +131,18 @@ double distance(std::vector<float> values, const std::function<double(double)>& 
 }
 
 TEST(Distributions, OfWeightsAreAsDeclared) {
-  for (const auto& [text, below] : distributions()) {
+  // The last are coarse: each stands for all that round to it, in steps of 2^-6.
+  std::vector<std::tuple<std::string, std::string, float>> cases;
+  for (const auto& [text, below] : distributions())
+    cases.emplace_back(text.starts_with("{normal") ? "{fixed_indegree = 20}" : "{fixed_outdegree = 1000}",
+                       text, 0);
+  cases.emplace_back("{fixed_outdegree = 1000}", "{normal = [-5, 0.5]}", 0x1p-6F);
+  std::mt19937 random(1);
+  for (const auto& [rule, text, step] : cases) {
+    const std::function<double(double)>& below = distributions().at(text);
     std::vector<float> weights;
-    for (const Synapse& synapse : network("{fixed_outdegree = 1000}", text))
-      weights.push_back(synapse.weight);
+    for (const Synapse& synapse : network(rule, text))
+      weights.push_back(synapse.weight + step * (random() * 0x1p-32F - 0.5F));
     EXPECT_LT(distance(weights, below), 2.5) << text;
     const double tails =
         std::ranges::count_if(weights, [&](float w) { return std::abs(below(w) - 0.5) > 0.4999; });
