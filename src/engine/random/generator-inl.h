@@ -31,6 +31,7 @@ class Generator {
 #pragma GCC unroll 16
     for (std::uint32_t vector = 0; vector < kLongestStart / kWidth; ++vector) {
       starts_[vector] = (base_ + only<0>(vector * kWidth / 4)) ^ keys_[0];
+      if (vector > 0) starts_[vector] = rounds<1, 1>(starts_[vector]) ^ rounds<1, 1>(starts_[0]);
       asm("" : "+v"(starts_[vector].raw));  // or the compiler takes it apart again
     }
   }
@@ -64,9 +65,12 @@ class Generator {
   template <std::uint32_t kCount>
   HWY_INLINE void fill_start(std::uint32_t sequence, std::uint32_t* words) const {
     static_assert(kCount <= kLongestStart);
+    // A round works byte by byte and then mixes linearly, so the sequence changes all vectors' first alike.
+    const Words shared = rounds<1, 1>(starts_[0] ^ only<1>(sequence));
 #pragma GCC unroll 16
     for (std::uint32_t first = 0; first < kCount; first += kWidth)
-      store_first<kCount>(kWord, rounds(starts_[first / kWidth] ^ only<1>(sequence)), words + first);
+      store_first<kCount>(kWord, rounds<2>(first == 0 ? shared : shared ^ starts_[first / kWidth]),
+                          words + first);
   }
 
   // The quads of the base with these bits flipped. Its first word must be 0.
@@ -98,30 +102,33 @@ class Generator {
     }
   }
 
+  template <std::size_t kFirst = 1, std::size_t kLast = kRounds>
   HWY_INLINE Words rounds(Words state) const {
 #if HWY_TARGET == HWY_AVX3_DL || HWY_TARGET == HWY_AVX2
     // Highway has no target for AVX2 with wide AES, which most such processors have.
     if (HWY_TARGET == HWY_AVX3_DL || HWY_LIKELY(wide_)) {
 #pragma GCC unroll 4
-      for (std::size_t round = 1; round < kRounds; ++round)
+      for (std::size_t round = kFirst; round < std::min(kLast + 1, kRounds); ++round)
         asm("vaesenc %1, %0, %0" : "+v"(state.raw) : "vm"(keys_[round].raw));
-      asm("vaesenclast %1, %0, %0" : "+v"(state.raw) : "vm"(keys_[kRounds].raw));
+      if constexpr (kLast == kRounds)
+        asm("vaesenclast %1, %0, %0" : "+v"(state.raw) : "vm"(keys_[kRounds].raw));
       return state;
     }
 #endif
-    return by_quads(kWord, state);
+    return by_quads<kFirst, kLast>(kWord, state);
   }
 
-  template <class Tag>
+  template <std::size_t kFirst, std::size_t kLast, class Tag>
   HWY_INLINE hn::Vec<Tag> by_quads(Tag tag, hn::Vec<Tag> state) const {
     if constexpr (hn::MaxLanes(Tag()) > 4) {
       const hn::Half<Tag> half;
-      return hn::Combine(tag, by_quads(half, hn::UpperHalf(half, state)),
-                         by_quads(half, hn::LowerHalf(half, state)));
+      return hn::Combine(tag, by_quads<kFirst, kLast>(half, hn::UpperHalf(half, state)),
+                         by_quads<kFirst, kLast>(half, hn::LowerHalf(half, state)));
     } else {
 #pragma GCC unroll 4
-      for (std::size_t round = 1; round < kRounds; ++round)
+      for (std::size_t round = kFirst; round < std::min(kLast + 1, kRounds); ++round)
         state.raw = _mm_aesenc_si128(state.raw, first_quad(keys_[round]));
+      if constexpr (kLast < kRounds) return state;
       return {_mm_aesenclast_si128(state.raw, first_quad(keys_[kRounds]))};
     }
   }
@@ -138,7 +145,7 @@ class Generator {
   static constexpr std::uint32_t kLongestStart = 64;
 
   Words base_;
-  Words starts_[kLongestStart / kWidth];
+  Words starts_[kLongestStart / kWidth];  // the first, and how the others differ from it after a round
   Words keys_[kRounds + 1];
   [[maybe_unused]] bool wide_ = HWY_TARGET == HWY_AVX2 && uses_wide_aes();
 };
