@@ -67,7 +67,7 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
       projection_changes_(model, layout_, learning_, options),
       interventions_(model, wiring.modules[module], model.part(module),
                      {groups_, state_, sources_, projection_changes_}, numerics_),
-      stimuli_(model, wiring.modules[module], model.part(module).module, layout_),
+      stimuli_(model, wiring.modules[module], model.part(module).module, layout_, numerics_),
       fresh_input_(FreshInput::of(model, model.part(module), stimuli_)),
       readout_(model, wiring.modules[module], layout_, groups_, fresh_input_.get()),
       delivery_(connect(model, wiring, module, options, parallel), layout_, slots_of_slices_,

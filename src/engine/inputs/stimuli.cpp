@@ -29,7 +29,14 @@ Timetable timetable(const std::vector<Input>& inputs, NeuronRange slots) {
 
 }  // namespace
 
-Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const SlotLayout& layout)
+bool draws_in_two_stages(const Stimulus& stimulus, std::uint32_t steps, std::uint32_t numerics) {
+  constexpr NeuronId kManyCells = 4096;
+  constexpr double kMostRate = 6000;  // beyond which the first stage leaves too many undecided
+  return steps > 1 || (numerics >= 4 && stimulus.to.size() >= kManyCells && stimulus.rate <= kMostRate);
+}
+
+Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const SlotLayout& layout,
+                 std::uint32_t numerics)
     : steps_(model.modules[module].steps) {
   for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) {
     const Stimulus& stimulus = model.stimuli[index];
@@ -40,8 +47,9 @@ Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module
       if (stimulus.sd > 0)
         currents_.back().key = std::make_unique<NoiseKey>(model, Purpose::kStimulus, index);
     } else if (stimulus.rate > 0) {
-      noises_.push_back({stimulus, slots, NoiseKey(model, Purpose::kStimulus, index),
-                         PoissonTable(stimulus.rate / 1000 / steps_, steps_ > 1)});
+      noises_.push_back(
+          {stimulus, slots, NoiseKey(model, Purpose::kStimulus, index),
+           PoissonTable(stimulus.rate / 1000 / steps_, draws_in_two_stages(stimulus, steps_, numerics))});
     }
   }
   for (std::size_t sample = 0; sample < wiring.sensors.size(); ++sample) {

@@ -9,6 +9,10 @@
 
 namespace myelin::engine {
 
+// Whether its counts come from half words, which is another sample and pays only where they are much of the
+// work.
+bool draws_in_two_stages(const Stimulus& stimulus, std::uint32_t steps, std::uint32_t numerics);
+
 class Stimuli {
  public:
   // Those that reach some slots of one population.
@@ -18,7 +22,8 @@ class Stimuli {
     std::vector<std::uint32_t> sensors;
   };
 
-  Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const SlotLayout& layout);
+  Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const SlotLayout& layout,
+          std::uint32_t numerics = kNumericsVersion);
 
   Selection select(NeuronRange slots) const;
 

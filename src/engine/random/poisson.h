@@ -20,7 +20,6 @@ struct PoissonTable {
   static constexpr std::uint16_t kUndecided = kCoarse - 1;
   using Coarse = std::array<std::uint16_t, kCoarse>;
 
-  // `in_two_stages` is for fine steps, at which these draws are much of the work.
   explicit PoissonTable(double mean, bool in_two_stages = false);
   bool is_small() const { return entries.size() == kSmall; }
   // In one stage.

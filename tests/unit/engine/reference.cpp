@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "engine/cells/parameters.h"
+#include "engine/inputs/stimuli.h"
 #include "engine/numerics.h"
 
 namespace myelin::engine {
@@ -62,6 +63,13 @@ std::vector<std::pair<std::uint32_t, std::uint32_t>> shuffled_targets(const Bund
 }
 
 std::uint32_t poisson_count(const PoissonTable& table, const Key& key, std::uint32_t slot, Tick tick) {
+  if (table.coarse) {
+    const std::uint16_t half = word_of(key, slot / 2, 0, tick) >> (slot % 2 * 16);
+    const std::uint32_t first =
+        std::min(half, (*table.coarse)[half % PoissonTable::kCoarse]) % PoissonTable::kCoarse;
+    return first != PoissonTable::kUndecided ? first
+                                             : table.count([&] { return word_of(key, slot, 1, tick); });
+  }
   std::uint32_t count = table.least;
   for (std::uint32_t draw = 0; draw < table.draws; ++draw) {
     const std::uint32_t word = word_of(key, slot, draw, tick);
@@ -216,7 +224,7 @@ void Reference::take_in(ModuleId id, Tick lag) {
     const Stimulus& stimulus = model_.stimuli[index];
     if (stimulus.kind != Stimulus::Kind::kPoisson || stimulus.to.module != id || !acts_in(stimulus, tick_))
       continue;
-    const PoissonTable table(stimulus.rate / 1000);
+    const PoissonTable table(stimulus.rate / 1000, draws_in_two_stages(stimulus, 1, kNumericsVersion));
     const Key key(model_.seed, Purpose::kStimulus, index);
     const NeuronRange slots = module.layout.slots_of(stimulus.to);
     for (std::uint32_t slot = slots.first; slot < slots.last; ++slot) {
