@@ -95,7 +95,9 @@ class ModuleEngine final : public Engine {
   Upcoming state_of(NeuronRange band) const;
   void fire_sources(Step step, const Slice& slice, Workspace& workspace, std::vector<NeuronId>& fired) const;
   void advance_band(Step step, const Slice& slice, NeuronRange band, Workspace& workspace,
-                    std::vector<NeuronId>& fired);
+                    std::vector<NeuronId>& fired, LastInput last = {});
+  bool add_last_input(const Segment& segment, Step taken_in, Workspace& workspace, CellState& state,
+                      LastInput& last) const;
   void deal_by_step(std::span<const NeuronId> spikes);
   void close_step(Step step, const std::vector<NeuronId>& fired);
   void close_round();
@@ -115,6 +117,9 @@ class ModuleEngine final : public Engine {
   CellState state_;
   BandStates band_states_{state_, layout_, threads_};
   std::vector<CellGroup> groups_;  // by population
+  // Whether all can add a LastInput themselves.
+  const bool cells_take_input_ = std::ranges::none_of(
+      groups_, [](const CellGroup& group) { return group.own || group.has_fine_steps(); });
   Sources sources_;
   const Intake no_intake_;  // what the steps after a tick's first take in: an empty sample for each sensor
   SourceSensors source_sensors_;

@@ -47,6 +47,7 @@ struct ModuleEngine::Workspace {
 
   Delivery::Workspace delivery;
   Buffer<float> currents{kWidestBand};
+  Buffer<std::uint16_t> noise{kWidestBand};
   std::vector<NeuronId> fired_in_step;
   Buffer<NeuronId> fired{std::max(kWidestBand, Sources::kLargestPiece)};
 };
@@ -210,11 +211,14 @@ void ModuleEngine::advance(Tick tick, Slice& slice, NeuronRange together, Worksp
   harvest.fired.clear();
   harvest.events = 0;
   fire_sources(tick, slice, workspace, harvest.fired);
+  const bool sums_come_last = cells_take_input_ && learning_.empty() && !projection_changes_.delivers();
   for (std::uint32_t slot = slice.slots.first; slot < slice.slots.last; slot = band_at(slice, slot).last) {
     const NeuronRange band = band_at(slice, slot);
     Upcoming upcoming = state_of(band);
-    harvest.events += delivery_.deliver(tick, together, band, workspace.delivery, upcoming, state_);
-    advance_band(tick, slice, band, workspace, harvest.fired);
+    LastInput last;
+    harvest.events += delivery_.deliver(tick, together, band, workspace.delivery, upcoming, state_,
+                                        sums_come_last ? &last : nullptr);
+    advance_band(tick, slice, band, workspace, harvest.fired, last);
   }
   interventions_.silence(tick, harvest.fired);
   learning_.close(slice.slots, harvest.fired);
@@ -274,9 +278,28 @@ void ModuleEngine::fire_sources(Step step, const Slice& slice, Workspace& worksp
   }
 }
 
-// Once the static synapses have delivered to it. Appends to `fired`.
+// Or completes it with the noise, and returns true, if the cells had better add it themselves.
+bool ModuleEngine::add_last_input(const Segment& segment, Step taken_in, Workspace& workspace,
+                                  CellState& state, LastInput& last) const {
+  const auto& [group, slots, stimuli] = segment;
+  const bool has_begun = taken_in >= first_tick_ * steps_;
+  if (has_begun &&
+      std::ranges::any_of(last.sums, [](const Addend& sums) { return sums.counts != nullptr; })) {
+    if (const std::optional<Addend> noise =
+            stimuli_.noise_as_addend(stimuli, taken_in, slots, workspace.noise.data())) {
+      last.noise = *noise;
+      return true;
+    }
+  }
+  for (const bool inhibitory : {false, true})
+    fold_sums(slots, last.sums[inhibitory ? 1 : 0], state.input(inhibitory));
+  if (has_begun) stimuli_.add_noise(stimuli, taken_in, slots, state);
+  return false;
+}
+
+// Once the static synapses have delivered to it, but for `last`. Appends to `fired`.
 void ModuleEngine::advance_band(Step step, const Slice& slice, NeuronRange band, Workspace& workspace,
-                                std::vector<NeuronId>& fired) {
+                                std::vector<NeuronId>& fired, LastInput last) {
   const Tick tick = step / steps_;
   CellState& state = band_states_.at(band.first);
   OpenTick& shared = open_ticks_[tick % 2];
@@ -289,14 +312,15 @@ void ModuleEngine::advance_band(Step step, const Slice& slice, NeuronRange band,
       fresh_input_->add_previews(learning_, projection_changes_, step, slots, workspace.delivery.space);
     const Step taken_in = step - lag_of(group->cell);
     projection_changes_.deliver(taken_in, slots, state);
-    if (taken_in >= first_tick_ * steps_) stimuli_.add_noise(stimuli, taken_in, slots, state);
+    const bool is_left = add_last_input(*segment, taken_in, workspace, state, last);
     const Column currents = stimuli_.currents(stimuli, step, shared.sensor_currents, slots,
                                               group->terms[Term::kOffset], workspace.currents.data());
     NeuronId* const spikes = workspace.fired.data();
     fired.insert(fired.end(), spikes,
-                 group->own ? group->own->advance(step, slots, currents, state,
-                                                  fresh_input_ ? &fresh_input_->state() : nullptr, spikes)
-                            : advance_cells(*group, slots, currents, state, spikes));
+                 group->own
+                     ? group->own->advance(step, slots, currents, state,
+                                           fresh_input_ ? &fresh_input_->state() : nullptr, spikes)
+                     : advance_cells(*group, slots, currents, state, spikes, is_left ? &last : nullptr));
   }
   if (precedes_digest(tick) && step + 1 == (tick + 1) * steps_) {
     const std::uint32_t index = band.first / layout_.band_width();

@@ -88,6 +88,11 @@ class Cells {
   HWY_INLINE void store(const Neurons<kKeeps>& n, std::size_t slot, const Lanes& lanes) const {
     store(n, [&](Floats values, float* array) MYELIN_INLINE { lanes.store(values, array + slot); });
   }
+  template <class Lanes>
+  HWY_INLINE void store_inputs(const Neurons<kKeeps>& n, std::size_t slot, const Lanes& lanes) const {
+    lanes.store(n.excitation, excitation_ + slot);
+    lanes.store(n.inhibition, inhibition_ + slot);
+  }
 
  private:
   static constexpr bool kAdapts =
@@ -111,6 +116,37 @@ struct Adjacent {
   std::size_t slot;
   HWY_INLINE Floats operator()(const float* array) const { return hn::Load(kFloat, array + slot); }
   HWY_INLINE Floats operator()(const Column& column) const { return hn::Load(kFloat, column.at(slot)); }
+};
+
+// Adds a LastInput, if it `kTakes` one.
+template <bool kTakes>
+class Taker {
+ public:
+  HWY_INLINE Taker(const LastInput* last, NeuronRange slots) {
+    if constexpr (!kTakes) return;
+    alignas(64) static constexpr std::array<std::uint16_t, kWidestBand + 2 * kLanes> kZeros{};
+    const Addend nothing{kZeros.data(), slots.first / kLanes * kLanes};
+    for (std::size_t index = 0; const Addend* each : {&last->sums[0], &last->sums[1], &last->noise}) {
+      const Addend& addend = each->counts != nullptr ? *each : nothing;
+      counts_[index] = addend.counts - addend.origin;
+      units_[index++] = splat(addend.unit);
+    }
+  }
+
+  HWY_INLINE void add_to(auto& neurons, std::size_t slot) const {
+    if constexpr (!kTakes) return;
+    neurons.excitation = neurons.excitation + input(0, slot) + input(2, slot);
+    neurons.inhibition = neurons.inhibition + input(1, slot);
+  }
+
+ private:
+  HWY_INLINE Floats input(std::size_t index, std::size_t slot) const {
+    const hn::Rebind<std::uint16_t, decltype(kWord)> narrow;
+    return as_floats(hn::PromoteTo(kWord, hn::Load(narrow, counts_[index] + slot))) * units_[index];
+  }
+
+  const std::uint16_t* counts_[3];
+  Floats units_[3];
 };
 
 struct Scattered {
@@ -177,9 +213,10 @@ HWY_NOINLINE NeuronId* take_substeps(const CellGroup& group, Column currents, Ce
 }
 
 // Advances the calm neurons, and lists the slots of the others.
-template <class Equations, bool kKeeps, bool kVaries>
+template <class Equations, bool kKeeps, bool kVaries, bool kTakes>
 HWY_NOINLINE std::uint32_t* advance_calm(const CellGroup& group, NeuronRange slots, Column currents,
-                                         CellState& state, std::uint32_t* list) {
+                                         CellState& state, std::uint32_t* list, const LastInput* last) {
+  Taker<kTakes> taker(last, slots);
   Cells<Equations, kKeeps, kVaries> cells(group, currents, state);
   Drift drifts[kTileVectors];
   Marks::Room room;
@@ -189,8 +226,17 @@ HWY_NOINLINE std::uint32_t* advance_calm(const CellGroup& group, NeuronRange slo
     const NeuronRange tile = overlap(slots, {first, first + kTileVectors * kWidth});
     const std::size_t begin = round_down(tile.first, kWidth);
     Drift* drift = drifts;
-    for (std::size_t slot = begin; slot < tile.last; slot += kWidth)
-      find_drift<Equations>(cells.load(Adjacent{slot}), cells.terms(Adjacent{slot}), *drift++);
+    const auto begin_step = [&](std::size_t slot, const auto& lanes) MYELIN_INLINE {
+      Neurons<kKeeps> n = cells.load(Adjacent{slot});
+      taker.add_to(n, slot);
+      if constexpr (kTakes) cells.store_inputs(n, slot, lanes);
+      find_drift<Equations>(n, cells.terms(Adjacent{slot}), *drift++);
+    };
+    if constexpr (kTakes) {
+      for_each_vector(tile, begin_step);
+    } else {
+      for (std::size_t slot = begin; slot < tile.last; slot += kWidth) begin_step(slot, Whole{});
+    }
     drift = drifts;
     for (std::size_t slot = begin; std::is_same_v<Equations, Adaptive> && slot < tile.last; slot += kWidth)
       find_growth(cells.terms(Adjacent{slot}), *drift++);
@@ -206,15 +252,16 @@ HWY_NOINLINE std::uint32_t* advance_calm(const CellGroup& group, NeuronRange slo
   return restless.list(0, list);
 }
 
-template <class Equations, bool kKeeps, bool kVaries>
+template <class Equations, bool kKeeps, bool kVaries, bool kTakes>
 HWY_NOINLINE NeuronId* advance_range(const CellGroup& group, NeuronRange slots, Column currents,
-                                     CellState& state, NeuronId* fired) {
+                                     CellState& state, NeuronId* fired, const LastInput* last) {
   if constexpr (Equations::kSubsteps > 0) {
-    const std::span list(fired,
-                         advance_calm<Equations, kKeeps, kVaries>(group, slots, currents, state, fired));
+    const std::span list(
+        fired, advance_calm<Equations, kKeeps, kVaries, kTakes>(group, slots, currents, state, fired, last));
     return list.empty() ? fired : take_substeps<Equations, kKeeps, kVaries>(group, currents, state, list);
   } else {
     Cells<Equations, kKeeps, kVaries> cells(group, currents, state);
+    Taker<kTakes> taker(last, slots);
     const NeuronId slot_to_neuron = group.first_neuron - group.slots.first;
     constexpr bool kSeldom = requires { requires Equations::kFiresSeldom; };
     Marks::Room room;
@@ -222,6 +269,7 @@ HWY_NOINLINE NeuronId* advance_range(const CellGroup& group, NeuronRange slots, 
     for_each_vector_by_lines(slots, [&](std::size_t slot, const auto& lanes) MYELIN_INLINE {
       Neurons<kKeeps> n = cells.load(Adjacent{slot});
       if (lanes.kPrefetches) cells.prefetch_ahead(slot);
+      taker.add_to(n, slot);
       const Mask spikes = lanes.within(Equations::finish(n, cells.terms(Adjacent{slot})));
       cells.store(n, slot, lanes);
       if constexpr (kSeldom) {
@@ -234,30 +282,30 @@ HWY_NOINLINE NeuronId* advance_range(const CellGroup& group, NeuronRange slots, 
   }
 }
 
-template <class Equations, bool kKeeps>
-constexpr std::array kAdvance = {advance_range<Equations, kKeeps, false>,
-                                 advance_range<Equations, kKeeps, true>};
+template <class Equations, bool kKeeps, bool kTakes>
+constexpr std::array kAdvance = {advance_range<Equations, kKeeps, false, kTakes>,
+                                 advance_range<Equations, kKeeps, true, kTakes>};
 
-using Kernels = std::remove_const_t<decltype(kAdvance<Izhikevich, false>)>;
+using Kernels = std::remove_const_t<decltype(kAdvance<Izhikevich, false, false>)>;
 
 // In the order of Cell. Spike sources have none.
-template <bool kFine, bool kKeeps>
-constexpr std::array kByCell = {kAdvance<CurrentBased<Exponential, kFine>, kKeeps>,
-                                kAdvance<CurrDelta<kFine>, kKeeps>,
-                                kAdvance<ConductanceBased<Exponential>, kKeeps>,
-                                kAdvance<Adaptive, kKeeps>,
-                                kAdvance<Izhikevich, kKeeps>,
+template <bool kFine, bool kKeeps, bool kTakes = false>
+constexpr std::array kByCell = {kAdvance<CurrentBased<Exponential, kFine>, kKeeps, kTakes>,
+                                kAdvance<CurrDelta<kFine>, kKeeps, kTakes>,
+                                kAdvance<ConductanceBased<Exponential>, kKeeps, kTakes>,
+                                kAdvance<Adaptive, kKeeps, kTakes>,
+                                kAdvance<Izhikevich, kKeeps, kTakes>,
                                 Kernels{},
                                 Kernels{},
-                                kAdvance<CurrentBased<Alpha, kFine>, kKeeps>,
-                                kAdvance<ConductanceBased<Alpha>, kKeeps>};
+                                kAdvance<CurrentBased<Alpha, kFine>, kKeeps, kTakes>,
+                                kAdvance<ConductanceBased<Alpha>, kKeeps, kTakes>};
 
 NeuronId* advance(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
-                  NeuronId* fired) {
+                  NeuronId* fired, const LastInput* last) {
+  const auto& whole = last != nullptr ? kByCell<false, false, true> : kByCell<false, false>;
   const auto& fine = group.keeps_remainders ? kByCell<true, true> : kByCell<true, false>;
-  const Kernels& kernels =
-      (group.has_fine_steps() ? fine : kByCell<false, false>)[static_cast<std::size_t>(group.cell)];
-  return kernels[group.varies ? 1 : 0](group, slots, currents, state, fired);
+  const Kernels& kernels = (group.has_fine_steps() ? fine : whole)[static_cast<std::size_t>(group.cell)];
+  return kernels[group.varies ? 1 : 0](group, slots, currents, state, fired, last);
 }
 
 void add(NeuronRange slots, float current, float* currents, std::uint32_t origin) {
@@ -277,8 +325,9 @@ HWY_EXPORT(advance);
 HWY_EXPORT(add);
 
 NeuronId* advance_cells(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
-                        NeuronId* fired) {
-  return HWY_DYNAMIC_DISPATCH(advance)(group, slots, currents, state, fired);
+                        NeuronId* fired, const LastInput* last) {
+  MYELIN_CHECK(last == nullptr || !group.has_fine_steps());
+  return HWY_DYNAMIC_DISPATCH(advance)(group, slots, currents, state, fired, last);
 }
 
 void add_current(NeuronRange slots, float current, float* currents, std::uint32_t origin) {

@@ -7,8 +7,9 @@ namespace myelin::engine {
 
 // Advances some slots of one population by a step. Appends the neurons that fire to `fired`, which has room
 // for 16 more than can, and returns its new end.
+// `last` is not for fine steps.
 NeuronId* advance_cells(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
-                        NeuronId* fired);
+                        NeuronId* fired, const LastInput* last = nullptr);
 
 // Adds `current` to currents[slot - origin] for a range of slots.
 void add_current(NeuronRange slots, float current, float* currents, std::uint32_t origin);

@@ -276,11 +276,16 @@ void Delivery::sum_shared(Piece& piece, Portion portion) {
 }
 
 std::uint64_t Delivery::deliver(Step step, NeuronRange slice, NeuronRange slots, Workspace& workspace,
-                                Upcoming& upcoming, CellState& state) {
+                                Upcoming& upcoming, CellState& state, LastInput* last) {
   const Pass& pass = pass_of(step);
   std::uint64_t events = 0;
   workspace.parts.clear();
-  if (slots.first == slice.first) workspace.own.assign(windows_.size(), nullptr);
+  if (slots.first == slice.first) {
+    workspace.own.assign(windows_.size(), nullptr);
+  } else {
+    for (const PartialSums* part : workspace.lent) workspace.space.release(*part);
+  }
+  workspace.lent.clear();
   const NeuronRange its_bands = {slice.first / band_width_ * band_width_,
                                  (slice.last + band_width_ - 1) / band_width_ * band_width_};
   for (const Window* window : windows_over_[slots.first / band_width_]) {
@@ -298,20 +303,33 @@ std::uint64_t Delivery::deliver(Step step, NeuronRange slice, NeuronRange slots,
   std::ranges::sort(workspace.parts, {}, &PartialSums::channel);
 
   for (auto first = workspace.parts.begin(); first != workspace.parts.end();) {
-    const auto last =
+    const auto end =
         std::ranges::upper_bound(first, workspace.parts.end(), (*first)->channel, {}, &PartialSums::channel);
     const auto& [channel, scaled] = summed_[(*first)->channel];
     auto unit = std::bit_cast<float>((channel.exponent + 127) << 23);
     if (scaled != nullptr) unit = static_cast<float>(unit * scaled->gain.value().at(step - channel.lag));
+    const auto is_later = [&, sign = channel.inhibitory](const PartialSums* part) {
+      return summed_[part->channel].planned.inhibitory == sign;
+    };
+    const PartialSums& part = **first;
+    if (last != nullptr && end == first + 1 && part.is_short && !is_empty(overlap(part.touched, slots)) &&
+        !channels_.has_lag(slots, 1 - channel.lag) && std::none_of(end, workspace.parts.end(), is_later)) {
+      last->sums[channel.inhibitory ? 1 : 0] = {reinterpret_cast<const std::uint16_t*>(part.sums),
+                                                part.origin, unit * static_cast<float>(1U << part.shift)};
+      if (part.in_cache_of == &workspace.space && part.touched.last <= slots.last)
+        workspace.lent.push_back(&part);
+      first = end;
+      continue;
+    }
     const auto carries = scaled != nullptr ? SumSpace::Carries::kCounted : SumSpace::Carries::kOneByOne;
     for (const LagRun& run : channels_.lag_runs()) {
       if (run.lag != channel.lag || is_empty(overlap(slots, run.slots))) continue;
       state.for_each_inlet(channel.receptors, channel.inhibitory, overlap(slots, run.slots),
                            [&](NeuronRange some, std::span<const Inlet> inlets) {
-                             workspace.space.fold({first, last}, some, unit, inlets, carries);
+                             workspace.space.fold({first, end}, some, unit, inlets, carries);
                            });
     }
-    first = last;
+    first = end;
   }
   return events;
 }

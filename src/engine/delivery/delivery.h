@@ -23,6 +23,7 @@ class Delivery {
     SumSpace space;
     std::vector<PartialSums*> own;          // the lists of sums that it has made, by window
     std::vector<const PartialSums*> parts;  // of one band, by channel
+    std::vector<const PartialSums*> lent;   // to the last band's cells, and needed by no other
     // Scratch, for rows with coarse weights: the index of their strip in its window.
     std::vector<std::pair<std::uint32_t, NeuronRange>> coarse_rows;
     std::vector<std::pair<std::uint32_t, NeuronRange>> short_rows;
@@ -41,9 +42,9 @@ class Delivery {
   std::size_t proceed();
   // Then this for the own slots of each band, with a slice's bands in order and in one use of the workspace.
   // For one thread, the slice is all own slots. `upcoming` is fetched meanwhile. Returns the events that it
-  // summed.
+  // summed. It may leave some input in `last`, for built-in cells, and that lasts until the next call.
   std::uint64_t deliver(Step step, NeuronRange slice, NeuronRange slots, Workspace& workspace,
-                        Upcoming& upcoming, CellState& state);
+                        Upcoming& upcoming, CellState& state, LastInput* last = nullptr);
   std::uint64_t shared_events(Step step) const { return pass_of(step).shared_events; }
 
   // Puts the routes as they were at the start of `step`, once the histories are.

@@ -103,5 +103,13 @@ void fold_sums(NeuronRange slots, SumsView from, float unit, float* inputs) {
   HWY_DYNAMIC_DISPATCH(fold)(slots, from, unit, inputs);
 }
 
+void fold_sums(NeuronRange slots, const Addend& addend, float* inputs) {
+  if (addend.counts == nullptr) return;
+  // They are only read.
+  auto* const sums = reinterpret_cast<std::uint32_t*>(const_cast<std::uint16_t*>(addend.counts));
+  fold_sums(slots, {.sums = sums, .origin = addend.origin, .clears = false, .is_short = true}, addend.unit,
+            inputs);
+}
+
 }  // namespace myelin::engine
 #endif

@@ -1,6 +1,7 @@
 // The inner loops that join input sums and add them to the neurons' state.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "engine/cells/slot_layout.h"
@@ -25,10 +26,25 @@ struct Inlet {
   float factor;
 };
 
+// Input that is still to be added: `unit` times counts[slot - origin]. Without counts there is none.
+struct Addend {
+  const std::uint16_t* counts = nullptr;
+  std::uint32_t origin = 0;  // a multiple of kLanes
+  float unit = 0;
+};
+
+// The last that cells get in a step. They can add it on their way through the state, which saves a pass for
+// each and gives the same bits.
+struct LastInput {
+  std::array<Addend, 2> sums;  // the second inhibits
+  Addend noise;                // which excites, after the sums
+};
+
 // Adds the sums in a range of slots to those in `to`, which are not short, and appends the slots that carry.
 void join_sums(NeuronRange slots, SumsView from, SumsView to, std::vector<std::uint32_t>& carries);
 
 // Adds each sum times `unit` to inputs[slot].
 void fold_sums(NeuronRange slots, SumsView from, float unit, float* inputs);
+void fold_sums(NeuronRange slots, const Addend& addend, float* inputs);
 
 }  // namespace myelin::engine

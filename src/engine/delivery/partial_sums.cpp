@@ -12,15 +12,17 @@ std::vector<SumSpace::Memory>& SumSpace::spare(std::size_t size) {
   return (found != spare_.end() ? *found : spare_.emplace_back(size, std::vector<Memory>())).second;
 }
 
+void SumSpace::release(Use& use) {
+  auto& [partial, memory, cleared] = use;
+  if (memory.sums.data() == nullptr) return;
+  memory.stale = {partial.touched.first - partial.origin, partial.touched.last - partial.origin};
+  if (partial.is_short) memory.stale = {memory.stale.first / 2, (memory.stale.last + 1) / 2};
+  spare(memory.sums.size()).push_back(std::move(memory));
+}
+
 void SumSpace::begin() {
   ++step_;
-  for (; used_ > 0; --used_) {
-    auto& [partial, memory, cleared] = uses_[used_ - 1];
-    if (memory.sums.data() == nullptr) continue;
-    memory.stale = {partial.touched.first - partial.origin, partial.touched.last - partial.origin};
-    if (partial.is_short) memory.stale = {memory.stale.first / 2, (memory.stale.last + 1) / 2};
-    spare(memory.sums.size()).push_back(std::move(memory));
-  }
+  for (; used_ > 0; --used_) release(uses_[used_ - 1]);
 }
 
 PartialSums& SumSpace::open(std::uint32_t channel, NeuronRange slots, bool is_short) {

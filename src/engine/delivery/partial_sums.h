@@ -39,6 +39,8 @@ class SumSpace {
   PartialSums& open(std::uint32_t channel, NeuronRange slots, bool is_short = false);
   // For sums that have stayed untouched.
   void drop(const PartialSums& part) { note_cleared(part, 0); }
+  // For its own sums that nothing will read again, and that have not been folded.
+  void release(const PartialSums& part) { release(uses_[part.index]); }
   // Joins a channel's `parts`, of any threads, in some slots of one band, and adds them to each inlet.
   void fold(std::span<const PartialSums* const> parts, NeuronRange slots, float unit,
             std::span<const Inlet> inlets, Carries adding = Carries::kOneByOne);
@@ -55,6 +57,7 @@ class SumSpace {
     std::uint32_t cleared = 0;
   };
 
+  void release(Use& use);
   std::vector<Memory>& spare(std::size_t size);
   SumsView view_of(const PartialSums& part) const {
     return {part.sums, part.origin, part.in_cache_of == this, part.is_short, part.shift};

@@ -91,6 +91,19 @@ void Stimuli::add_noise(const Selection& selection, Step step, NeuronRange slots
   }
 }
 
+std::optional<Addend> Stimuli::noise_as_addend(const Selection& selection, Step step, NeuronRange slots,
+                                               std::uint16_t* scratch) const {
+  const std::span<const std::uint32_t> on = selection.noises.on(step);
+  if (on.empty()) return Addend{};
+  const Noise& noise = noises_[on.front()];
+  if (on.size() > 1 || !noise.table.coarse || noise.spec.amplitude < 0 ||
+      overlap(slots, noise.slots).size() != slots.size())
+    return std::nullopt;
+  const std::uint32_t origin = round_down(slots.first, kLanes);
+  count_poisson(noise.table, noise.key.at(step / steps_), step, {origin, slots.last}, scratch);
+  return Addend{scratch, origin, static_cast<float>(std::abs(noise.spec.amplitude))};
+}
+
 Column Stimuli::currents(const Selection& selection, Step step, std::span<const float> held,
                          NeuronRange slots, const Column& offsets, float* scratch) const {
   const std::span<const std::uint32_t> on = selection.currents.on(step);

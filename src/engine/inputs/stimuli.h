@@ -35,6 +35,10 @@ class Stimuli {
 
   // Adds the Poisson input that is taken in during `step`.
   void add_noise(const Selection& selection, Step step, NeuronRange slots, CellState& state) const;
+  // The same input onto built-in cells, if it can be one addend to their excitation. `scratch` has room for a
+  // band.
+  std::optional<Addend> noise_as_addend(const Selection& selection, Step step, NeuronRange slots,
+                                        std::uint16_t* scratch) const;
   // The whole current into each slot, given held() as it was in that step. `scratch` has room for a band.
   Column currents(const Selection& selection, Step step, std::span<const float> held, NeuronRange slots,
                   const Column& offsets, float* scratch) const;

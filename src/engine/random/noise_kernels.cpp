@@ -108,17 +108,17 @@ std::uint32_t* count_coarsely(const PoissonTable::Coarse& table, const Key& key,
 }
 #endif
 
-HWY_NOINLINE void count_in_two_stages(const PoissonTable& table, const Key& key, Step step, NeuronRange slots,
-                                      float weight, float* inputs) {
-  constexpr std::uint32_t kAtOnce = 4 * kChunk;
+inline constexpr std::uint32_t kAtOnce = 4 * kChunk;
+
+// From a multiple of kLanes on, and to one of twice as many.
+HWY_NOINLINE void two_stages(const PoissonTable& table, const Key& key, Step step, NeuronRange slots,
+                             std::uint16_t* counts) {
   const hn::Rebind<std::uint16_t, decltype(kWord)> narrow;
-  alignas(64) std::uint16_t counts[kAtOnce];
   std::uint32_t undecided[kAtOnce / kHalfLanes];
-  for (std::uint32_t first = round_down(slots.first, kLanes); first < slots.last; first += kAtOnce) {
-    const NeuronRange part = overlap(slots, {first, first + kAtOnce});
-    std::uint32_t* const end =
-        count_coarsely(*table.coarse, key, counter_of(first / 2, 0, step),
-                       std::span(counts).first(round_up(part.last - first, 2 * kLanes)), undecided);
+  for (std::uint32_t first = slots.first; first < slots.last; first += kAtOnce, counts += kAtOnce) {
+    std::uint32_t* const end = count_coarsely(
+        *table.coarse, key, counter_of(first / 2, 0, step),
+        std::span(counts, round_up(std::min(slots.last - first, kAtOnce), 2 * kLanes)), undecided);
     for (std::uint32_t at : std::span(undecided, end)) {
       std::uint32_t words[kHalfLanes];
       fill(key, counter_of(first + at, 1, step), words, kHalfLanes);
@@ -132,6 +132,16 @@ HWY_NOINLINE void count_in_two_stages(const PoissonTable& table, const Key& key,
                   narrow, counts + at);
       }
     }
+  }
+}
+
+HWY_NOINLINE void count_in_two_stages(const PoissonTable& table, const Key& key, Step step, NeuronRange slots,
+                                      float weight, float* inputs) {
+  const hn::Rebind<std::uint16_t, decltype(kWord)> narrow;
+  alignas(64) std::uint16_t counts[kAtOnce];
+  for (std::uint32_t first = round_down(slots.first, kLanes); first < slots.last; first += kAtOnce) {
+    const NeuronRange part = overlap(slots, {first, first + kAtOnce});
+    two_stages(table, key, step, {first, part.last}, counts);
     for_each_vector_by_lines(
         part, [&, weight, inputs, first](std::size_t slot, const auto& lanes) MYELIN_INLINE {
           const Words count = hn::PromoteTo(kWord, hn::Load(narrow, counts + (slot - first)));
@@ -222,6 +232,7 @@ HWY_AFTER_NAMESPACE();
 namespace myelin::engine {
 
 HWY_EXPORT(poisson);
+HWY_EXPORT(two_stages);
 HWY_EXPORT(normal);
 HWY_EXPORT(fire);
 HWY_EXPORT(fill);
@@ -231,6 +242,11 @@ HWY_EXPORT(subrows);
 void add_poisson(const PoissonTable& table, const Key& key, Step step, NeuronRange slots, float weight,
                  float* inputs) {
   HWY_DYNAMIC_DISPATCH(poisson)(table, key, step, slots, weight, inputs);
+}
+
+void count_poisson(const PoissonTable& table, const Key& key, Step step, NeuronRange slots,
+                   std::uint16_t* counts) {
+  HWY_DYNAMIC_DISPATCH(two_stages)(table, key, step, slots, counts);
 }
 
 void add_normal(const Key& key, Step step, NeuronRange slots, double sd, float* values,

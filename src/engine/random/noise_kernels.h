@@ -11,6 +11,11 @@ namespace myelin::engine {
 void add_poisson(const PoissonTable& table, const Key& key, Step step, NeuronRange slots, float weight,
                  float* inputs);
 
+// Only writes the counts, of a table in two stages, and up to 31 more. The slots begin at a multiple of
+// kLanes.
+void count_poisson(const PoissonTable& table, const Key& key, Step step, NeuronRange slots,
+                   std::uint16_t* counts);
+
 // Adds an independent normal value with a mean of 0 to values[slot - origin], for a range of slots.
 void add_normal(const Key& key, Step step, NeuronRange slots, double sd, float* values, std::uint32_t origin);
 

@@ -353,6 +353,46 @@ TEST(ShuffledAndConverging, AreAsInTheReferenceOnEveryInstructionSet) {
   expect_same_bits_however_divided(model, 0, 1);
 }
 
+// Cells add coarse sums and a large drive themselves. Not so `b`, once it has a second drive, nor those of
+// the last projection's bands, whose sums must be joined first.
+TEST(LastInput, IsAddedAsInTheReferenceByEveryCell) {
+  for (const std::string_view cell : {"IF_curr_exp", "IF_curr_alpha", "IF_curr_delta", "Izhikevich",
+                                      "IF_cond_exp", "IF_cond_alpha", "EIF_cond_exp_isfa_ista"}) {
+    const double weight = cell.find("cond") != std::string_view::npos ? 0.004
+                          : cell.ends_with("exp")                     ? 0.2
+                                                                      : 1;
+    const auto normal = [&](double factor) {
+      return fmt::format("{{normal = [{}, {}]}}", factor * weight, std::abs(factor) * weight / 10);
+    };
+    const std::string drive = fmt::format("poisson = {{rate = 4000, weight = {}}}\n", weight);
+    const Model model =
+        seeded(module("a") + population("s", 700, "SpikeSourcePoisson", "rate = 60, duration = 45") +
+               module("m") + population("a", 9003, cell) + population("b", 2001, cell) +
+               population("c", 6000, cell,
+                          cell == "Izhikevich" ? "d = {uniform = [2, 8]}" : "cm = {uniform = [0.3, 1]}") +
+               probe("m.a[0:9000]") + probe("m.b") + probe("m.c[0:5000]") + stimulus("m", drive) +
+               stimulus("m.b", drive + "start = 5") +
+               projection("a.s", "m", "{fixed_outdegree = 200}", normal(1), 1) +
+               projection("a.s", "m.a[10:9003]", "{fixed_outdegree = 100}", normal(-2), 2) +
+               projection("a.s[0:3]", "m.c", "{fixed_outdegree = 100}", weight, 1));
+    Reference reference(model, 0);
+    std::vector<TickOutput> expected;
+    for (Tick tick = 0; tick < 9; ++tick) expected.push_back(reference.step()[1]);
+    Serial serial;
+    for (unsigned threads = 1; const std::string& set : instruction_sets()) {
+      limit_instruction_set(set);
+      Lockstep run(model, {0, threads++}, serial, serial);
+      for (const TickOutput& tick : expected) {
+        run.step();
+        EXPECT_TRUE(run.outputs()[1].probes == tick.probes && run.outputs()[1].fired == tick.fired)
+            << cell << ", " << set << ", tick " << run.tick() - 1;
+      }
+    }
+    limit_instruction_set("avx512-vaes");
+    expect_same_bits_however_divided(model, 0, 1);
+  }
+}
+
 // A thread takes over the bands of those that have not begun.
 TEST(SharedSteps, GiveTheSameBitsInWhateverOrderTheyRun) {
   struct Backwards final : Parallel {
