@@ -261,9 +261,8 @@ void Reference::read_out(std::vector<TickOutput>& outputs) {
     const NeuronId width = actuator.from.size() / actuator.channels;
     NeuronId first = extent(actuator.from).first;
     for (double& rate : rates_[index]) {
-      const auto spikes = std::ranges::count_if(output.fired, [&](NeuronId n) {
-        return holds({first, first + width}, n);
-      });
+      const auto spikes =
+          std::ranges::count_if(output.fired, [&](NeuronId n) { return holds({first, first + width}, n); });
       rate += exp_slope(-1 / actuator.tau) / actuator.tau * (spikes * 1000.0 / width - rate);
       output.actuators.push_back(static_cast<float>(rate));
       first += width;

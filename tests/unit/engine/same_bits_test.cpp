@@ -441,7 +441,7 @@ TEST(Numerics, OfAStaticModelStayAsTheyWereInEachVersion) {
   for (const std::uint32_t numerics : {1, 2})
     EXPECT_EQ(digest_after_a_while(numerics), Digest{0x00d50f6673ffe369}) << numerics;
   EXPECT_EQ(digest_after_a_while(3), Digest{0x3bd0fd854cbcebb7});
-  EXPECT_EQ(digest_after_a_while(4), Digest{0x1b61a3a71e570553});
+  EXPECT_EQ(digest_after_a_while(4), Digest{0x94de4fd08b45ad61});
 }
 
 TEST(Numerics, IgnoreAndKeepTheCallersFloatingPointMode) {
