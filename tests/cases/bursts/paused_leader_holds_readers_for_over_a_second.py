@@ -2,8 +2,8 @@
 is late.
 
 Right: about 160 ms and the time to send a tail (controller.md, "Stand-ins"), as after most pauses. The long
-waits are all within 20 ms of 1,530, so probably a time-out runs out. It is not traced. The script makes up to
-15 runs.
+waits were only in the report, which took half of the pause for the old leader's distance. The script makes up
+to 15 runs.
 
 CONTROL=1 pauses nothing.
 """
