@@ -2,6 +2,7 @@ find_package(GTest REQUIRED)
 include(GoogleTest)
 
 add_subdirectory(sim)
+add_subdirectory(sim/room)
 add_subdirectory(fuzz)
 
 # tests/unit/NAME/ tests the library of src/NAME/.

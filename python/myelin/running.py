@@ -63,6 +63,8 @@ class RunOptions(LaunchOptions, total=False):
     first_tick: int
     snapshot_at: int | Sequence[int]
     no_default_snapshots: bool
+    archive: FilePath
+    archive_replicated: bool
 
 
 class ForkOptions(RunOptions, total=False):
@@ -346,6 +348,8 @@ def _flags(options: Mapping[str, object]) -> list[str]:
             continue
         if name in ("rover", "even", "wait", "no_default_snapshots"):
             flags += [f"--{name}"] if value else []
+        elif name == "archive_replicated":
+            flags += ["--archive-replicated"] if value else []
         elif name == "snapshot_at":
             flags += [f"--snapshot-at={tick}" for tick in np.ravel(np.asarray(value))]
         elif name == "without":

@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "archive/archived_units.h"
 #include "base/hash.h"
 #include "store/layout.h"
 
@@ -41,26 +42,68 @@ void DiskIndex::look(RunId run, std::function<void(const Inventory&)> then) {
   const auto asked = found == runs_.end() ? std::vector<RepairUnit>() : found->second.suspects;
   // A node that is in the run writes its chunks itself.
   const auto take = run == context_.open.run ? scan_disk : complete_and_scan;
-  context_.on_disk([=](Files& files) { return take(files, run, asked); },
-                   [this, run, asked, then = std::move(then)](Inventory inventory, const std::string& error) {
-                     --looks_;
+  const Archived archived = found == runs_.end() ? Archived() : found->second.archived;
+  const auto finish = [this, run, asked, then = std::move(then)](const Inventory& inventory) {
+    --looks_;
+    note(run, asked, inventory);
+    if (then) then(inventory);
+  };
+  context_.on_disk([=](Files& files) { return take(files, run, asked, archived); },
+                   [this, run, finish](Inventory inventory, const std::string& error) {
                      if (!error.empty()) {
                        inventory.problems.push_back(error);
                        // It shows nothing of what the disk has, so it must not stand until the next patrol.
                        settling_.try_emplace(run, context_.now + kListGap);
                      }
-                     if (!deleted(run) && (inventory.bytes > 0 || runs_.contains(run))) {
-                       Entry& entry = runs_[run];
-                       std::erase_if(entry.suspects, [&](const RepairUnit& unit) {
-                         return std::ranges::count(asked, unit) > 0 &&
-                                std::ranges::count(inventory.damaged, unit) == 0;
-                       });
-                       entry.inventory = encode_inventory(inventory);
-                       const Digest digest = hash(entry.inventory) | 1U;
-                       changed_ |= std::exchange(entry.digest, digest) != digest;
-                     }
-                     if (then) then(inventory);
+                     inventory.archive ? look_up_archived(std::move(inventory), finish) : finish(inventory);
                    });
+}
+
+// After the disk, so that a file which moves meanwhile is seen at least once.
+void DiskIndex::look_up_archived(Inventory inventory, std::function<void(Inventory)> then) {
+  std::vector<ModuleId> modules;
+  for (const Holding& holding : inventory.holdings) {
+    if (holding.stream != kLogStream) modules.push_back(holding.stream);
+  }
+  const RunId run = inventory.archive.run;
+  const auto found = runs_.find(run);
+  const auto suspects = found == runs_.end() ? std::set<RepairUnit>() : found->second.archived_suspects;
+  archive_.run(
+      inventory.archive,
+      [modules, suspects](Files& /*own*/, ArchiveFolder& archive) {
+        return list_archived(archive, modules,
+                             [&](const RepairUnit& unit) { return suspects.contains(unit); });
+      },
+      [this, run, suspects, inventory, then = std::move(then)](Archived archived, const std::string& error) {
+        context_.wake = context_.now = context_.host.now();
+        if (const auto entry = runs_.find(run); entry != runs_.end() && error.empty()) {
+          std::erase_if(entry->second.archived_suspects, [&](const RepairUnit& unit) {
+            return suspects.contains(unit) && archived.holds(unit);
+          });
+        }
+        Inventory both = inventory;
+        both.archived = std::move(archived);
+        both.archived.trouble = error;
+        then(std::move(both));
+      });
+}
+
+void DiskIndex::note(RunId run, const std::vector<RepairUnit>& asked, const Inventory& inventory) {
+  if (deleted(run) || (inventory.bytes == 0 && !runs_.contains(run))) return;
+  Entry& entry = runs_[run];
+  std::erase_if(entry.suspects, [&](const RepairUnit& unit) {
+    return std::ranges::count(asked, unit) > 0 && std::ranges::count(inventory.damaged, unit) == 0;
+  });
+  entry.inventory = encode_inventory(inventory);
+  entry.archived = inventory.archived;
+  const Digest digest = hash(entry.inventory) | 1U;
+  changed_ |= std::exchange(entry.digest, digest) != digest;
+  if (inventory.archive && !context_.open.is_live(run)) on_archive_(inventory);
+}
+
+void DiskIndex::suspect_archived(RunId run, const RepairUnit& unit) {
+  const auto found = runs_.find(run);
+  if (found != runs_.end() && found->second.archived_suspects.insert(unit).second) expired_.insert(run);
 }
 
 void DiskIndex::suspect(RunId run, const RepairUnit& unit) {
@@ -200,6 +243,7 @@ void DiskIndex::scrub() {
 
 void DiskIndex::poll() {
   if (context_.reached(list_at_)) list();
+  context_.wake = std::min(context_.wake, archive_.poll());
   if (!contents_) return;
   if (changed_) publish();
   const auto next = std::ranges::find_if_not(expired_, [&](RunId run) { return context_.open.is_live(run); });

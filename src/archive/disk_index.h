@@ -5,6 +5,7 @@
 
 #include "archive/context.h"
 #include "archive/disk_scan.h"
+#include "store/archive_jobs.h"
 
 namespace myelin::archive {
 
@@ -12,7 +13,9 @@ namespace myelin::archive {
 // reading every byte, to find what has rotted or gone.
 class DiskIndex {
  public:
-  explicit DiskIndex(Context& context) : context_(context) {}
+  // `on_archive` hears of each look at a run that has an archive.
+  DiskIndex(Context& context, std::function<void(const Inventory&)> on_archive)
+      : context_(context), on_archive_(std::move(on_archive)) {}
 
   // Nothing until the disk has been listed.
   const std::optional<Contents>& contents() const { return contents_; }
@@ -28,6 +31,7 @@ class DiskIndex {
   void look_soon(RunId run) { expired_.insert(run); }
   // It is read at the next look.
   void suspect(RunId run, const RepairUnit& unit);
+  void suspect_archived(RunId run, const RepairUnit& unit);
   // Its files may have changed.
   void expire(RunId run);
   void erase(RunId run);
@@ -38,9 +42,13 @@ class DiskIndex {
     Bytes inventory;
     Digest digest = 0;
     std::vector<RepairUnit> suspects;
+    Archived archived;  // as last listed
+    std::set<RepairUnit> archived_suspects;
   };
 
   bool is_held_live() const { return context_.open.live && runs_.contains(context_.open.run); }
+  void look_up_archived(Inventory inventory, std::function<void(Inventory)> then);
+  void note(RunId run, const std::vector<RepairUnit>& asked, const Inventory& inventory);
   void sweep(RunId run);
   void fail_to_erase(RunId run, const std::string& error);
   void list();
@@ -51,6 +59,8 @@ class DiskIndex {
   void rest();
 
   Context& context_;
+  const std::function<void(const Inventory&)> on_archive_;
+  ArchiveJobs archive_{context_.host};
   std::map<RunId, Entry> runs_;
   std::set<RunId> deleted_;
   std::set<RunId> erasing_;

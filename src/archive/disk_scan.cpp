@@ -76,6 +76,18 @@ class DiskScan {
 
   Findings findings() && { return {inventory(), std::move(module_log_), std::move(input_log_)}; }
 
+  // The node has let go of their files.
+  void pass_over(const Archived& archived) {
+    std::erase_if(leftovers_, [&](const auto& chunk) {
+      return archived.holds({RepairUnit::Kind::kChunk, chunk.first, chunk.second});
+    });
+    for (auto& entry : holdings_) {
+      std::erase_if(entry.second.unwritten_snapshots, [&](std::uint32_t number) {
+        return archived.holds({RepairUnit::Kind::kSnapshot, entry.first, number});
+      });
+    }
+  }
+
   // True if there were any.
   bool write_leftovers() {
     if (setup_) mend_lineage(files_, *setup_);
@@ -206,10 +218,7 @@ class DiskScan {
   }
 
   void add_chunk(StreamId stream, std::int64_t start) {
-    if (!count({RepairUnit::Kind::kChunk, stream, start})) return;
-    std::vector<Span>& spans = holdings_[stream].chunks;
-    if (spans.empty() || spans.back().to < start) spans.push_back({start});
-    spans.back().to = start + kChunkPositions;
+    if (count({RepairUnit::Kind::kChunk, stream, start})) holdings_[stream].add_chunk(start);
   }
 
   void note_leftovers(StreamId stream, std::int64_t from, std::int64_t to) {
@@ -318,6 +327,7 @@ class DiskScan {
     found_.saved = progress.saved;
     found_.members = stored_->members();
     found_.label = setup.label;
+    found_.archive = ArchivePlace::of(setup);
     for (ModuleId module = 0; module < setup.model.part_count(); ++module) {
       found_.list_pieces.push_back(list_pieces(setup, module));
       found_.modules.push_back(setup.model.part_name(module));
@@ -341,9 +351,10 @@ class DiskScan {
 };
 
 Inventory write_and_scan(Files& files, RunId run, const std::vector<RepairUnit>& suspects,
-                         bool (DiskScan::*write)()) {
+                         const Archived& archived, bool (DiskScan::*write)()) {
   {
     DiskScan scan(files, run, suspects);
+    scan.pass_over(archived);
     try {
       if (!(scan.*write)()) return scan.inventory();
     } catch (const RunError&) {
@@ -355,8 +366,9 @@ Inventory write_and_scan(Files& files, RunId run, const std::vector<RepairUnit>&
 
 }  // namespace
 
-Inventory scan_disk(Files& files, RunId run, const std::vector<RepairUnit>& suspects) {
-  return write_and_scan(files, run, suspects, &DiskScan::write_snapshots);
+Inventory scan_disk(Files& files, RunId run, const std::vector<RepairUnit>& suspects,
+                    const Archived& archived) {
+  return write_and_scan(files, run, suspects, archived, &DiskScan::write_snapshots);
 }
 
 Findings scan_with_logs(Files& files, RunId run, const std::vector<RepairUnit>& suspects) {
@@ -367,12 +379,13 @@ Inventory measure(Files& files, RunId run) {
   return {.bytes = DiskScan(files, run, {}, Depth::kNames).inventory().bytes};
 }
 
-Inventory complete_and_scan(Files& files, RunId run, const std::vector<RepairUnit>& suspects) {
+Inventory complete_and_scan(Files& files, RunId run, const std::vector<RepairUnit>& suspects,
+                            const Archived& archived) {
   if_readable([&] {
     bring_back_unreadable_log(files, layout::input_log(run), run);
     return true;
   });
-  return write_and_scan(files, run, suspects, &DiskScan::write_leftovers);
+  return write_and_scan(files, run, suspects, archived, &DiskScan::write_leftovers);
 }
 
 std::optional<RepairUnit> Scrub::take_next() {

@@ -13,7 +13,9 @@ namespace myelin::archive {
 // Reads the setup, the outcome and the logs. Immutable units are only listed, but for `suspects`.
 // Snapshots that are only in the module log are given their files first.
 // Throws RunError if the disk cannot be listed, or the run is in a later format.
-Inventory scan_disk(Files& files, RunId run, const std::vector<RepairUnit>& suspects);
+// Nothing is written that is known to be `archived`.
+Inventory scan_disk(Files& files, RunId run, const std::vector<RepairUnit>& suspects,
+                    const Archived& archived = {});
 
 struct Findings {
   Inventory inventory;
@@ -28,7 +30,8 @@ Inventory measure(Files& files, RunId run);
 
 // As scan_disk, after writing out what a node that left the run at once has not: the whole chunks that are
 // only in a log, and the input log's last commit mark.
-Inventory complete_and_scan(Files& files, RunId run, const std::vector<RepairUnit>& suspects);
+Inventory complete_and_scan(Files& files, RunId run, const std::vector<RepairUnit>& suspects,
+                            const Archived& archived = {});
 
 // Reads the immutable units that an inventory lists, one at a time.
 class Scrub {

@@ -1,5 +1,6 @@
 #include "archive/inspection.h"
 
+#include "archive/archived_units.h"
 #include "archive/disk_scan.h"
 #include "archive/messages.h"
 #include "archive/repair_units.h"
@@ -87,6 +88,45 @@ void inspect_chunks(Files& files, RunId run, msg::Inspection& found) {
 }
 
 }  // namespace
+
+const std::vector<ModuleId>& archived_modules(const msg::Inspect& request, const std::string& node) {
+  static const std::vector<ModuleId> none;
+  const auto found = request.archive_readers.find(node);
+  return found == request.archive_readers.end() ? none : found->second;
+}
+
+msg::Inspection inspect_archive(ArchiveFolder& archive, const std::vector<ModuleId>& modules,
+                                msg::Inspection found) {
+  const RunId run = archive.place().run;
+  const msg::Inspect& request = found.request;
+  Inventory inventory = decode_inventory(found.inventory);
+  if (request.of_logs()) {
+    inventory.archived = list_archived(archive, modules, [&](const RepairUnit& unit) {
+      return !request.brief && unit.kind == RepairUnit::Kind::kSnapshot;
+    });
+  } else {
+    Files& files = archive.of_chunk(request.tick);
+    for (const ModuleId module : modules) {
+      const std::string path = layout::chunk(run, module, request.tick);
+      if (!files.exists(path)) continue;
+      files.evict(path);
+      HeldItems held{module, request.tick};
+      if (visit_chunk(files, run, module, request.tick, [&](ByteView item) { add_item(held, item); })) {
+        found.archived.push_back(std::move(held));
+      } else {
+        inventory.archived.damaged.push_back({RepairUnit::Kind::kChunk, module, request.tick});
+      }
+    }
+  }
+  found.inventory = encode_inventory(inventory);
+  return found;
+}
+
+void add_archive_trouble(msg::Inspection& found, const std::string& trouble) {
+  Inventory inventory = decode_inventory(found.inventory);
+  inventory.archived.trouble = trouble;
+  found.inventory = encode_inventory(inventory);
+}
 
 bool is_current_run_damaged(Files& files) {
   files.evict(layout::kCurrent);

@@ -13,6 +13,11 @@ bool Holding::has_whole_snapshot(std::uint32_t number) const {
          !std::ranges::binary_search(partial_snapshots, number, {}, &PartialSnapshot::number);
 }
 
+void Holding::add_chunk(std::int64_t start) {
+  if (chunks.empty() || chunks.back().to < start) chunks.push_back({start});
+  chunks.back().to = start + kChunkPositions;
+}
+
 bool Holding::has_chunk(std::int64_t position) const {
   const auto span = std::ranges::upper_bound(chunks, position, {}, &Span::to);
   return span != chunks.end() && span->from <= position;
@@ -20,6 +25,22 @@ bool Holding::has_chunk(std::int64_t position) const {
 
 bool Holding::has_page(const RepairUnit& page) const {
   return std::ranges::binary_search(page.kind == RepairUnit::Kind::kPage ? pages : kept_pages, page.position);
+}
+
+bool Archived::holds(const RepairUnit& unit) const {
+  const auto found = std::ranges::lower_bound(holdings, unit.stream, {}, &Holding::stream);
+  if (found == holdings.end() || found->stream != unit.stream) return false;
+  if (unit.kind == RepairUnit::Kind::kChunk) return found->has_chunk(unit.position);
+  return unit.kind == RepairUnit::Kind::kSnapshot &&
+         std::ranges::binary_search(found->snapshots, unit.position);
+}
+
+bool is_archived(std::span<const Inventory* const> inventories, const RepairUnit& unit) {
+  const auto has_it = [&](const Inventory* one) { return one->archived.holds(unit); };
+  const auto doubts_it = [&](const Inventory* one) {
+    return std::ranges::count(one->archived.damaged, unit) > 0;
+  };
+  return std::ranges::any_of(inventories, has_it) && std::ranges::none_of(inventories, doubts_it);
 }
 
 const Holding& Inventory::holding(StreamId stream) const {

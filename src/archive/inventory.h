@@ -3,6 +3,7 @@
 
 #include <compare>
 
+#include "protocol/archive_place.h"
 #include "protocol/pages.h"
 #include "protocol/replica_state.h"
 #include "protocol/setup.h"
@@ -81,9 +82,20 @@ struct Holding {
     return reach >= 0 || fragments != 0 || !chunks.empty() || !lists.empty() || !snapshots.empty() ||
            !pages.empty() || !kept_pages.empty();
   }
+  void add_chunk(std::int64_t start);  // after those that it has
   bool has_chunk(std::int64_t position) const;
   bool has_page(const RepairUnit& page) const;
   bool has_whole_snapshot(std::uint32_t number) const;
+};
+
+// What a node has found in the run's archive, after it has looked at its own disk.
+struct Archived {
+  std::vector<Holding> holdings;  // chunks and snapshots of the modules that it has looked up, in order
+  std::vector<RepairUnit> damaged;
+  std::string trouble;  // why it could not look. The archive may have anything then
+  MYELIN_FIELDS(holdings, damaged, trouble)
+
+  bool holds(const RepairUnit& unit) const;
 };
 
 struct Inventory {
@@ -115,9 +127,12 @@ struct Inventory {
   std::vector<std::string> modules;        // their names
   std::vector<std::uint32_t> list_pieces;  // by module
   RunLabel label;
+  ArchivePlace archive;
+  Archived archived;
   MYELIN_FIELDS(bytes, module_log_bytes, setup, outcome, holdings, damaged, unread, problems, unread_segments,
                 input_log_unread, module_log_damaged, input_log_damaged, full, replica, entries, over,
-                first_tick, saved, nodes, holders, members, modules, list_pieces, label)
+                first_tick, saved, nodes, holders, members, modules, list_pieces, label, archive, archived)
+  static constexpr std::size_t kFixedFields = 24;
 
   const Holding& holding(StreamId stream) const;
   bool holds(const RepairUnit& unit) const;
@@ -126,5 +141,8 @@ struct Inventory {
     return module_log_damaged || input_log_damaged || damaged.size() > unread.size();
   }
 };
+
+// Whether any of those nodes has found it in the archive, and none has found it damaged there.
+bool is_archived(std::span<const Inventory* const> inventories, const RepairUnit& unit);
 
 }  // namespace myelin::archive

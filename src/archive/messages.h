@@ -87,7 +87,24 @@ struct Order {
   // inventory by which that was found, or else 0.
   Digest tidy = 0;
   Admission admission;
-  MYELIN_FIELDS(transfers, tidy, admission)
+  std::vector<RepairUnit> recalls;  // chunks, to be copied from the run's archive
+  MYELIN_FIELDS(transfers, tidy, admission, recalls)
+  static constexpr std::size_t kFixedFields = 3;
+};
+
+// From a node that would let go of a chunk which is in the archive, to one that outranks it.
+struct KeepRequest {
+  RepairUnit chunk;
+  Digest digest = 0;
+  Nanos asked = 0;
+  MYELIN_FIELDS(chunk, digest, asked)
+};
+
+// Only from a node that has just read its own copy, and found that digest.
+struct KeepAnswer {
+  RepairUnit chunk;
+  Nanos asked = 0;
+  MYELIN_FIELDS(chunk, asked)
 };
 
 // The bytes of whole files in one Part. Encrypting the least takes a node's thread a tenth of a tick.
@@ -136,7 +153,7 @@ struct ForkReply {
 };
 
 using Message = std::variant<CatalogRequest, Catalog, InventoryRequest, InventoryAnswer, Order, PartRequest,
-                             Part, Delete, ForkCall, ForkReply>;
+                             Part, Delete, ForkCall, ForkReply, KeepRequest, KeepAnswer>;
 
 // A whole envelope.
 Bytes encode_message(RunId run, const Message& message);

@@ -3,12 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <exception>
+#include <numeric>
+#include <random>
 
 #include "archive/admission.h"
+#include "archive/archived_units.h"
 #include "archive/disk_scan.h"
 #include "archive/inspection.h"
 #include "archive/redundancy.h"
 #include "archive/repair_units.h"
+#include "store/file_numbers.h"
 #include "store/layout.h"
 
 namespace myelin::archive {
@@ -35,7 +39,8 @@ bool copy_unit(Files& from, Files& to, RunId run, const RepairUnit& unit) {
 }
 
 void carry_out(RunId run, const Order& order, const Inventory& found, Files& files,
-               const std::vector<OfflineDisk>& disks) {
+               const std::vector<OfflineDisk>& disks, ArchiveFolder* archive) {
+  for (const RepairUnit& chunk : order.recalls) copy_unit(files_of(*archive, chunk), files, run, chunk);
   bool all_came = true;  // what did not might have mended the damage
   for (const Transfer& transfer : order.transfers) {
     const auto from =
@@ -47,26 +52,53 @@ void carry_out(RunId run, const Order& order, const Inventory& found, Files& fil
   if (order.admission.inventory != 0) admit(files, run, found, order.admission);
 }
 
+// After it has replaced damaged files there with the disks' good ones.
+Archived look_up(ArchiveFolder& archive, const std::vector<OfflineDisk>& disks, bool read_chunks) {
+  const RunId run = archive.place().run;
+  std::set<ModuleId> modules;
+  for (const std::unique_ptr<Files>& history : archive.histories()) {
+    for (const std::string& root : {layout::record(run), layout::snapshots(run)}) {
+      for (const auto& [module, folder] : numbered_in(*history, root)) modules.insert(module);
+    }
+  }
+  const auto list = [&](const IsSuspect& suspect) {
+    return list_archived(archive, {modules.begin(), modules.end()}, suspect);
+  };
+  const Archived found =
+      list([&](const RepairUnit& unit) { return read_chunks || unit.kind != RepairUnit::Kind::kChunk; });
+  for (const RepairUnit& unit : found.damaged) {
+    for (const OfflineDisk& disk : disks) {
+      if (if_readable(
+              [&] { return secure_in_archive(*disk.files, archive, unit, std::random_device()(), [] {}); }))
+        break;
+    }
+  }
+  if (found.damaged.empty()) return found;
+  return list([&](const RepairUnit& unit) { return std::ranges::count(found.damaged, unit) > 0; });
+}
+
 bool repair(RunId run, const std::vector<OfflineDisk>& disks, std::vector<Disk> found,
-            const std::vector<std::string>& silent) {
+            const std::vector<std::string>& silent, ArchiveFolder* archive, const Archived& archived) {
   for (;;) {
     bool changed = false;
     for (std::size_t index = 0; index < disks.size(); ++index) {
-      Inventory now = complete_and_scan(*disks[index].files, run, found[index].inventory.damaged);
+      Inventory now = complete_and_scan(*disks[index].files, run, found[index].inventory.damaged, archived);
+      now.archived = archived;
       changed |= encode_inventory(now) != encode_inventory(found[index].inventory);
       found[index].inventory = std::move(now);
     }
     Assessment assessment = assess(run, found, silent);
     // A disk that is left out may have what mends the damage.
     if (!silent.empty()) {
-      for (auto& [name, order] : assessment.orders) order = {.transfers = std::move(order.transfers)};
+      for (auto& [name, order] : assessment.orders)
+        order = {.transfers = std::move(order.transfers), .recalls = std::move(order.recalls)};
     }
     if (!changed || assessment.orders.empty()) return assessment.copies > 0;
     for (std::size_t index = 0; index < disks.size(); ++index) {
       const auto order = assessment.orders.find(disks[index].machine.name);
       if (order == assessment.orders.end()) continue;
       try {
-        carry_out(run, order->second, found[index].inventory, *disks[index].files, disks);
+        carry_out(run, order->second, found[index].inventory, *disks[index].files, disks, archive);
       } catch (const RunError& error) {
         spdlog::error("the data of {} cannot be repaired: {}", order->first, error.what());
         found[index].writable = false;
@@ -77,7 +109,8 @@ bool repair(RunId run, const std::vector<OfflineDisk>& disks, std::vector<Disk> 
 
 }  // namespace
 
-bool repair_offline(RunId run, const std::vector<OfflineDisk>& disks, bool read_chunks) {
+bool repair_offline(RunId run, const std::vector<OfflineDisk>& disks, bool read_chunks,
+                    ArchiveFolder* archive) {
   std::vector<OfflineDisk> listed;
   std::vector<Disk> found;
   std::vector<std::string> silent;
@@ -93,7 +126,10 @@ bool repair_offline(RunId run, const std::vector<OfflineDisk>& disks, bool read_
       silent.push_back(machine.name);
     }
   }
-  const bool has_everything = !listed.empty() && repair(run, listed, std::move(found), silent);
+  const Archived archived =
+      archive == nullptr ? Archived() : if_readable([&] { return look_up(*archive, listed, read_chunks); });
+  const bool has_everything =
+      !listed.empty() && repair(run, listed, std::move(found), silent, archive, archived);
   if (failure) std::rethrow_exception(failure);
   return has_everything;
 }

@@ -42,6 +42,9 @@ class Assessor {
       by_name_[disk.machine.name] = &disk;
       if (disk.inventory.bytes > 0 || !disk.inventory.problems.empty() || &disk.inventory == &newest)
         involved_.push_back(&disk);
+      // One without a setup has looked where `verify` told it to.
+      const bool same_history = disk.inventory.setup < 0 || disk.inventory.setup == newest.setup;
+      if (same_history && !disk.inventory.archived.holdings.empty()) with_archive_.push_back(&disk.inventory);
       result.unfinished |= disk.open && !newest.over;
     }
     for (const Disk* disk : involved_) describe_to(disk);
@@ -155,6 +158,7 @@ class Assessor {
   void keep_only_pooling() {
     for (auto& [name, order] : result.orders) {
       order.tidy = 0;
+      order.recalls.clear();
       std::erase_if(order.transfers, [&](const Transfer& transfer) {
         return !transfer.unit.scraps && transfer.unit.kind != Kind::kFragments;
       });
@@ -182,6 +186,7 @@ class Assessor {
     }
     const Disk* source = having.empty() ? nullptr : having[unit.stream % having.size()];
     std::erase_if(having, [](const Disk* disk) { return disk->draining; });
+    if (is_archived(with_archive_, unit)) return secure_archived(unit, homes, having, source);
     count_copies(unit, numbers_of(having));
     if (source == nullptr) return {};
     const auto add = [&](const Disk* target) {
@@ -207,6 +212,28 @@ class Assessor {
     if (unit.kind == Kind::kInputLog && member_retired_ && having.size() < 3)
       add(substitute(unit.stream, having));
     return having;
+  }
+
+  // No failure takes both the archive and a node.
+  Disks secure_archived(const RepairUnit& unit, const Disks& homes, const Disks& having, const Disk* source) {
+    if (newest_.archive.replicated || !having.empty()) return having;
+    if (result.copies == 2) std::tie(result.copies, result.shortfall) = std::pair(1, name_of(unit));
+    // The one that would keep it in any case.
+    const Disk* target = nullptr;
+    for (const Disk* home : homes) {
+      if (home->writable && (target == nullptr ||
+                             outranks(home->machine.name, target->machine.name, unit.stream, unit.position)))
+        target = home;
+    }
+    if (target == nullptr) target = substitute(unit.stream, {});
+    if (target == nullptr) return {};
+    describe_to(target);
+    if (source != nullptr) {
+      order(target, source, unit);
+    } else if (auto& recalls = result.orders[target->machine.name].recalls; recalls.size() < kMostTransfers) {
+      recalls.push_back(unit);
+    }
+    return {target};
   }
 
   void count_copies(const RepairUnit& unit, const std::vector<NodeId>& nodes) {
@@ -301,6 +328,7 @@ class Assessor {
       .kind = Kind::kSetup, .position = newest_.setup, .nodes = static_cast<NodeId>(newest_.nodes.size())};
   std::map<std::string, const Disk*> by_name_;
   Disks involved_;
+  std::vector<const Inventory*> with_archive_;  // they have looked there, for the newest history
   std::set<const Disk*> described_;
 };
 

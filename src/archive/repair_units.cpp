@@ -28,12 +28,6 @@ std::optional<Bytes> read_intact(Files& files, RunId run, const RepairUnit& unit
   return file;
 }
 
-std::optional<CheckedFile> check_unit(Files& files, const std::string& path, RunId run,
-                                      const RepairUnit& unit) {
-  return unit.kind == Kind::kChunk ? check_chunk(files, path, run, unit.stream, unit.position)
-                                   : check_module_file(files, path, run, unit.file());
-}
-
 std::optional<Payload> payload_of(std::optional<Bytes> file) {
   return file && !file->empty() ? std::optional(Payload::of(std::move(*file))) : std::nullopt;
 }
@@ -121,6 +115,12 @@ void install_setup(Files& files, RunId run, ByteView file) {
 std::string path_of(RunId run, const RepairUnit& unit) {
   return unit.kind == Kind::kChunk ? layout::chunk(run, unit.stream, unit.position)
                                    : myelin::path_of(run, unit.file());
+}
+
+std::optional<CheckedFile> check_unit(Files& files, const std::string& path, RunId run,
+                                      const RepairUnit& unit) {
+  return unit.kind == Kind::kChunk ? check_chunk(files, path, run, unit.stream, unit.position)
+                                   : check_module_file(files, path, run, unit.file());
 }
 
 bool has_intact(Files& files, RunId run, const RepairUnit& unit) {

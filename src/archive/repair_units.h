@@ -3,6 +3,7 @@
 
 #include "archive/inventory.h"
 #include "base/errors.h"
+#include "platform/record_file.h"
 #include "store/transfer.h"
 
 namespace myelin::archive {
@@ -11,6 +12,9 @@ namespace myelin::archive {
 // read.
 std::string path_of(RunId run, const RepairUnit& unit);
 bool has_intact(Files& files, RunId run, const RepairUnit& unit);
+// The same for the file at `path`, which may come from a cache.
+std::optional<CheckedFile> check_unit(Files& files, const std::string& path, RunId run,
+                                      const RepairUnit& unit);
 
 // Nothing unless the disk has a good copy that reaches as far as the unit says. Tails, and files of over
 // `room` bytes, are left on the disk. Throws RunError.

@@ -47,7 +47,12 @@ void Service::handle(Peer from, RunId run, Message message) {
                  [&](Catalog& catalog) { coordinator_.receive(from, std::move(catalog)); },
                  [&](const InventoryRequest& request) { send_inventory(from, run, request); },
                  [&](InventoryAnswer& answer) { coordinator_.receive(from, run, std::move(answer)); },
-                 [&](Order& order) { fetcher_.receive(run, std::move(order)); },
+                 [&](Order& order) {
+                   offloader_.recall(run, std::move(order.recalls));
+                   fetcher_.receive(run, std::move(order));
+                 },
+                 [&](const KeepRequest& request) { offloader_.receive(from, run, request, draining_); },
+                 [&](const KeepAnswer& answer) { offloader_.receive(run, answer); },
                  [&](const PartRequest& request) { supplier_.receive(from, run, request); },
                  [&](Part& part) { fetcher_.receive(from, run, part); },
                  [&](const Delete& /*request*/) { erase(run, !is_client(from)); },
@@ -97,8 +102,21 @@ void Service::erase(RunId run, bool done_elsewhere) {
   index_.erase(run);
 }
 
+void Service::attend_stored(const Inventory& inventory) {
+  Offloader::Keepers keepers;
+  for (const Homes& holders : inventory.holders) {
+    std::vector<std::string>& names = keepers.emplace_back();
+    for (const NodeId holder : holders) names.push_back(inventory.nodes[holder]);
+  }
+  offloader_.attend(inventory.archive, std::move(keepers));
+}
+
 void Service::hear(RunId run, const msg::Inspect& request, const Inventory& found) {
   context_.wake = INT64_MIN;
+  for (const auto* units : {&found.damaged, &found.archived.damaged}) {
+    for (const RepairUnit& unit : *units) offloader_.suspect(run, unit);
+  }
+  for (const RepairUnit& unit : found.archived.damaged) index_.suspect_archived(run, unit);
   if (context_.open.is_live(run)) return;  // it mends itself
   for (const RepairUnit& unit : found.damaged) index_.suspect(run, unit);
   if (request.of_logs()) index_.look_soon(run);
@@ -124,6 +142,7 @@ Nanos Service::poll(OpenRun open, Stage stage) {
   for (auto& [run, message] : std::exchange(context_.to_self, {}))
     handle(context_.self, run, std::move(message));
   index_.poll();
+  offloader_.poll();
   supplier_.poll();
   forks_.poll();
   fetcher_.poll();

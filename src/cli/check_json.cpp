@@ -3,6 +3,8 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "cli/disk_report.h"
+
 namespace myelin {
 namespace {
 
@@ -55,6 +57,7 @@ Json check_json(const Checked& checked) {
             {"limits", Json::array()}};
   for (const ModuleId part : checked.computed_once)
     json["modules_computed_once"].push_back(checked.model.part_name(part));
+  json["disks"] = disks_json(checked);
   if (!checked.shortage.empty()) json["shortage"] = checked.shortage;
   for (const Limit& limit : feasibility.limits) {
     json["limits"].push_back(

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "cli/disk_report.h"
 #include "cli/split_report.h"
 #include "placement/delays.h"
 #include "placement/loops.h"
@@ -264,6 +265,7 @@ void print_check(const Checked& checked, std::ostream& out) {
   report.loops();
   report.machines();
   report.placement();
+  print_disks(checked, out);
   report.verdict();
 }
 

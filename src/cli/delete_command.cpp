@@ -7,11 +7,13 @@
 
 #include "archive/admission.h"
 #include "base/errors.h"
+#include "base/printable.h"
 #include "cli/own_files.h"
 #include "cli/run_id.h"
 #include "client/cluster/archive_survey.h"
 #include "client/cluster/cluster_file.h"
 #include "client/cluster/key_file.h"
+#include "client/folder/archive_files.h"
 #include "client/folder/run_folder.h"
 #include "client/folder/run_hints.h"
 #include "launch/unlisted_nodes.h"
@@ -32,9 +34,10 @@ struct DeleteArguments {
   throw InputError(arguments.run + " is in progress: wait for it, or end it with `myelin stop`");
 }
 
-void confirm(const DeleteArguments& arguments, const char* what) {
+void confirm(const DeleteArguments& arguments, const char* what, const ArchivePlace& archive) {
   if (arguments.yes) return;
-  fmt::print(stderr, "Delete {}{}? It cannot be brought back. [y/N] ", arguments.run, what);
+  fmt::print(stderr, "Delete {}{}{}? It cannot be brought back. [y/N] ", arguments.run, what,
+             archive ? ", and the archive " + printable(archive.folder) : "");
   std::string answer;
   std::getline(std::cin, answer);
   answer = CLI::detail::to_lower(CLI::detail::trim_copy(answer));
@@ -75,13 +78,13 @@ void check_deletable(const DeleteArguments& arguments, ArchiveSurvey& survey, Ru
 }
 
 void delete_from_cluster(const DeleteArguments& arguments, std::vector<NodeSpec> nodes, const Bytes& key,
-                         RunId run, const std::optional<RunHints>& folder = {}) {
+                         RunId run, const ArchivePlace& archive, const std::optional<RunHints>& folder = {}) {
   // The deletion spreads to them, so they have a say.
   take_in(nodes, unlisted_nodes(nodes, key));
   if (!arguments.yes) {
     ArchiveSurvey before(nodes, key);
     check_deletable(arguments, before, run, folder);
-    confirm(arguments, " and its record on every node");
+    confirm(arguments, " and its record on every node", archive);
   }
   ArchiveSurvey survey(nodes, key);
   check_deletable(arguments, survey, run, folder);
@@ -119,19 +122,28 @@ void check_reaches_the_record(const RunFolder& folder) {
   }
 }
 
+// Only once the nodes have the deletion, or are not running.
+void delete_archive(const ArchivePlace& archive) {
+  if (const std::string left = remove_archive(archive); !left.empty())
+    fmt::print(stderr, "{}\n", printable(left));
+}
+
 void delete_by_folder(const DeleteArguments& arguments) {
   const RunFolder folder = RunFolder::open(arguments.run);
   const Setup& setup = *folder.setup();
   if (RunClaim::stands(folder.path())) refuse_in_progress(arguments);
+  const ArchivePlace archive = ArchivePlace::of(setup);
   {
     const RunClaim claim(folder.path());
     if (!folder.manifest().local) {
       check_reaches_the_record(folder);
-      delete_from_cluster(arguments, setup.nodes, read_key(folder.key_file()), setup.id, hints_of(folder));
+      delete_from_cluster(arguments, setup.nodes, read_key(folder.key_file()), setup.id, archive,
+                          hints_of(folder));
     } else {
       if (folder.any_node_running()) refuse_in_progress(arguments);
-      confirm(arguments, " and its record");
+      confirm(arguments, " and its record", archive);
     }
+    delete_archive(archive);
     for (const std::string& left : OwnFiles(setup, folder.manifest()).remove_from(folder.path()))
       fmt::print(stderr, "{}\n", left);
   }
@@ -147,11 +159,15 @@ void delete_by_id(const DeleteArguments& arguments) {
   const ClusterFile cluster = read_cluster_file(arguments.cluster);
   const Bytes key = read_key(cluster.key_file);
   const RunId run = parse_run_id(arguments.run);
-  const ArchiveSurvey survey(cluster.nodes, key);
+  ArchiveSurvey survey(cluster.nodes, key);
   require_two_machines(survey, survey.machines_answering(), "nothing was deleted");
   if (!std::ranges::binary_search(survey.runs(), run))
     throw InputError("no node that answers holds a run " + arguments.run);
-  delete_from_cluster(arguments, cluster.nodes, key, run);
+  const std::vector<archive::Disk> disks = survey.disks(run, false);
+  const archive::Inventory* known = archive::newest_of(disks);
+  const ArchivePlace place = known != nullptr ? known->archive : ArchivePlace();
+  delete_from_cluster(arguments, cluster.nodes, key, run, place);
+  delete_archive(place);
   fmt::print(stderr, "deleted {}\n", arguments.run);
 }
 

@@ -14,6 +14,7 @@
 #include "cli/split_option.h"
 #include "client/cluster/archive_survey.h"
 #include "client/cluster/key_file.h"
+#include "client/folder/archive_files.h"
 #include "client/reading/open_ticks.h"
 #include "client/reading/work_meter.h"
 #include "client/reports/fork_facts.h"
@@ -162,6 +163,8 @@ class ScratchRun {
               path.string());
           return;
         }
+        if (const std::string left = remove_archive(ArchivePlace::of(*run.setup())); !left.empty())
+          fmt::print(stderr, "{}\n", left);
       }
       fs::remove_all(path);
     } catch (const std::exception& error) {
@@ -204,6 +207,8 @@ void recompute(Parent& parent, const Model& model, const ForkArguments& argument
                         .paced = false};
   options.without = arguments.options.without;
   options.no_default_snapshots = true;
+  options.archive = arguments.options.archive;
+  options.archive_replicated = arguments.options.archive_replicated;
   options.wait = arguments.options.wait;
   options.name = arguments.options.name;
   options.model_name = arguments.options.model_name;

@@ -9,10 +9,12 @@
 #include "base/errors.h"
 #include "base/text.h"
 #include "cli/cluster_share.h"
+#include "cli/disk_report.h"
 #include "cli/own_files.h"
 #include "cli/planning.h"
 #include "client/cluster/archive_survey.h"
 #include "client/cluster/roll_call.h"
+#include "client/folder/archive_files.h"
 #include "client/reports/fork_facts.h"
 #include "engine/engine.h"
 #include "launch/gathered_run.h"
@@ -25,6 +27,7 @@
 #include "launch/remote_nodes.h"
 #include "launch/snapshot_schedule.h"
 #include "launch/supervisor.h"
+#include "launch/this_machine.h"
 #include "model/wording.h"
 #include "platform/posix/posix_files.h"
 #include "rover/inherited_drive.h"
@@ -52,6 +55,8 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
                  .stay = options.stay,
                  .auto_copies = options.machines.auto_copies,
                  .random_moves = options.random_moves};
+  run.archive = options.archive;
+  run.archive_replicated = options.archive_replicated;
   const SensorMode live = run.lockstep ? SensorMode::kLockstep : SensorMode::kLive;
   run.sensor_modes.assign(model.sensors.size(), replay ? SensorMode::kReplay : live);
   for (const Sensor& sensor : model.sensors) {
@@ -118,17 +123,8 @@ std::vector<NodeSpec> keep_answering_nodes(ClusterFile& cluster, const std::vect
   return spares;
 }
 
-// The folder need not exist yet.
-double free_disk_at(const fs::path& folder) {
-  std::error_code missing;
-  for (fs::path path = fs::absolute(folder);; path = path.parent_path()) {
-    const fs::space_info space = fs::space(path, missing);
-    if (!missing) return static_cast<double>(space.available);
-    if (!path.has_relative_path()) return 0;
-  }
-}
-
-void plan(Setup& setup, const Costs& costs, const ClusterFile& cluster, const LaunchOptions& options) {
+// Gives the costs of the parts.
+Costs plan(Setup& setup, const Costs& costs, const ClusterFile& cluster, const LaunchOptions& options) {
   setup.nodes = cluster.nodes;
   Planning planning = plan_model(setup.model, costs, cluster, options.machines, setup.options.paced);
   refuse_for(planning.shortage);
@@ -137,9 +133,10 @@ void plan(Setup& setup, const Costs& costs, const ClusterFile& cluster, const La
   setup.options.snapshots = snapshot_blocks(options, setup.options.forked_at.value_or(options.first_tick));
   setup.options.unasked_snapshots.clear();
   if (options.machines.cluster.empty()) {
-    for (NodeSpec& node : setup.nodes) node.free_disk = free_disk_at(options.out);
+    for (NodeSpec& node : setup.nodes) node.free_disk = free_space_at(options.out);
   }
   if (!options.no_default_snapshots) schedule_snapshots(setup, planning.splitting.costs.modules);
+  return std::move(planning.splitting.costs);
 }
 
 // Leaves only the run's nodes in `cluster`.
@@ -176,7 +173,7 @@ std::unique_ptr<ClusterShare> plan_on_cluster(Setup& setup, ClusterFile& cluster
     spares = keep_answering_nodes(cluster, options.without);
     drop_pins_outside(cluster.nodes, setup.model);
   }
-  plan(setup, costs, cluster, options);
+  warn_of_full_disks(setup, plan(setup, costs, cluster, options));
   std::ranges::copy(spares, std::back_inserter(setup.nodes));
   return share;
 }
@@ -246,6 +243,7 @@ class Undo {
     if (keep) return;
     try {
       if (on_nodes) on_nodes();
+      if (const std::string left = remove_archive(archive); !left.empty()) std::cerr << left << '\n';
       files_.remove_from(folder_);
     } catch (const std::exception& error) {
       std::cerr << "some of the run's files stay: " << error.what() << '\n';
@@ -257,6 +255,7 @@ class Undo {
 
   bool keep = false;
   std::function<void()> on_nodes;
+  ArchivePlace archive;
 
  private:
   fs::path folder_;
@@ -364,7 +363,7 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   std::unique_ptr<ClusterShare> share;
   if (options.machines.cluster.empty()) {
     refuse_for(certain_shortage(setup.model, options.machines));
-    plan(setup, measure_model(setup.model, cluster), cluster, options);
+    warn_of_full_disks(setup, plan(setup, measure_model(setup.model, cluster), cluster, options));
   } else {
     share = plan_on_cluster(setup, cluster, options);
   }
@@ -379,6 +378,8 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   const OwnFiles own_files(setup, manifest);
   own_files.check_absent_from(options.out);
   Undo undo(options.out, existed, own_files);
+  make_archive(setup);
+  undo.archive = ArchivePlace::of(setup);
   open_files(options.out)->replace(run_file::kModel, bytes_of(model_text));
   if (forks_on_cluster) {
     undo.on_nodes = [&cluster, id = setup.id] { ArchiveSurvey(cluster.nodes, cluster.key).erase(id); };

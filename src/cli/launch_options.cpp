@@ -122,6 +122,22 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
                    "Spare the network a third copy of recent ticks; readers wait longer in a failure");
   command.add_flag("--no-default-snapshots", options.no_default_snapshots,
                    "Keep only those of --snapshot-at; forks from elsewhere take longer");
+  // A folder that is not there may be a share that is not mounted.
+  const auto store_archive = [&options](const std::string& folder) {
+    if (std::error_code missing; !std::filesystem::is_directory(folder, missing))
+      throw InputError("--archive needs a folder that exists, not " + in_quotes(folder));
+    options.archive = (std::filesystem::absolute(folder) / "").parent_path();
+  };
+  CLI::Option* archive =
+      command
+          .add_option_function<std::string>(
+              "--archive", store_archive,
+              "Move finished chunks to this folder, which all nodes share; it counts as one copy")
+          ->type_name("DIR");
+  command
+      .add_flag("--archive-replicated", options.archive_replicated,
+                "The archive outlasts the loss of a disk or machine, so it counts as both copies")
+      ->needs(archive);
   const auto store_snapshots = [&options](const std::vector<std::string>& ticks) {
     for (const std::string& tick : ticks)
       options.snapshots.push_back(number_within("--snapshot-at", tick, Tick{0}, kMaxTick));

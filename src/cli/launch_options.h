@@ -46,6 +46,8 @@ struct LaunchOptions {
   Nanos random_moves = 0;
   bool no_reserves = false;
   bool no_default_snapshots = false;
+  std::string archive;  // an absolute path, or empty
+  bool archive_replicated = false;
   bool stay = false;   // modules move only for failures
   bool rover = false;  // keeps `myelin rover RUN` running beside the nodes
   std::vector<Tick> snapshots;

@@ -16,6 +16,7 @@
 #include "cli/run_id.h"
 #include "client/cluster/key_file.h"
 #include "client/cluster/roll_call.h"
+#include "client/folder/archive_files.h"
 #include "client/reports/run_status.h"
 #include "launch/feeder.h"
 #include "launch/gathered_run.h"
@@ -28,6 +29,7 @@
 #include "launch/received_folder.h"
 #include "launch/run_log.h"
 #include "launch/supervisor.h"
+#include "launch/this_machine.h"
 #include "model/load.h"
 #include "model/toml_field.h"
 #include "placement/delays.h"
@@ -70,6 +72,9 @@ void check(Arguments& arguments) {
   ClusterFile cluster = choose_nodes(machines);
   const Costs costs = measure_model(setup.model, cluster);
   if (!machines.cluster.empty()) keep_best_nodes(cluster, setup.model, costs, machines);
+  if (machines.cluster.empty()) {
+    for (NodeSpec& node : cluster.nodes) node.free_disk = free_space_at(".");
+  }
   Planning planning = plan_model(setup.model, costs, cluster, machines, true);
   const Checked checked(setup.model, cluster.nodes, machines, std::move(planning),
                         round_trip_of(machines, cluster));
@@ -191,6 +196,8 @@ void resume(Arguments& arguments) {
     held = take_nodes_to_resume(folder, arguments.options.without, arguments.options.wait);
   }
   fit_to_nodes(folder, arguments.options.without, end);
+  if (!at_end && folder.manifest().local && !folder.setup()->options.archive.empty())
+    check_archive_is_own(*folder.setup(), Connection(folder).progress().saved);
   const auto go_on = [&](bool mended) {
     const bool complete = supervise_resumed(folder, stops, arguments.options.without, end, held, mended);
     if (!complete && RunFolder::holds_run(folder.path())) secure_snapshots(folder);

@@ -193,8 +193,11 @@ void verify(const RunFolder& folder, bool rebuild) {
   }
   fail_with(problems);
   if (check.progress.over() && restore_seats(folder)) return verify(RunFolder::open(folder.path()), rebuild);
-  fmt::print("ok: {} saved ticks and the input log are whole and equal on two machines ({} bytes read){}\n",
-             check.progress.saved - folder.setup()->options.first_tick, check.bytes,
+  fmt::print("ok: {} saved ticks and the input log are whole and equal on two machines{} ({} bytes read){}\n",
+             check.progress.saved - folder.setup()->options.first_tick,
+             std::array{"", ", or on one and in the archive",
+                        ", or in the archive"}[folder.setup()->options.archive_copies()],
+             check.bytes,
              rebuild && check.from_disks ? "; every module was rebuilt from each holder's disk" : "");
   for (const ZoneRisk& risk : check.zone_risks) fmt::print("too few zones: {}\n", risk.text);
   if (check.zone_risks.empty() && !check.zone_of_two_members.empty()) {

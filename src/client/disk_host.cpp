@@ -2,6 +2,8 @@
 
 #include "archive/inspection.h"
 #include "base/errors.h"
+#include "client/folder/archive_files.h"
+#include "store/archived_reads.h"
 
 namespace myelin {
 
@@ -33,15 +35,36 @@ void DiskHost::post(std::function<void()> task) {
   posted_.notify_one();
 }
 
-msg::Items DiskHost::answer(NodeId node, const msg::Read& request) const {
-  if (const auto disk = disks_.disk_of(node)) return disks_.run().read(*disk, request);
-  return {.stream = request.stream, .from = request.from, .generation = disks_.run().setup().generation};
+ArchiveFolder& DiskHost::archive() {
+  return archive_ ? *archive_ : archive_.emplace(open_archive(ArchivePlace::of(disks_.run().setup())));
 }
 
-msg::Inspection DiskHost::answer(NodeId node, const msg::Inspect& request) const {
-  if (const auto disk = disks_.disk_of(node))
-    return archive::inspect_disk(disks_.files(*disk), run_, request);
-  return {.request = request};
+msg::Items DiskHost::answer(NodeId node, const msg::Read& request) {
+  const Setup& setup = disks_.run().setup();
+  const auto disk = disks_.disk_of(node);
+  if (!disk) return {.stream = request.stream, .from = request.from, .generation = setup.generation};
+  msg::Items items = disks_.run().read(*disk, request);
+  if (!items.items.empty() || setup.options.archive.empty() || !may_be_archived(items)) return items;
+  try {
+    return with_archived_items(archive(), items, kAnswerBytesFromDisk);
+  } catch (const DiskError& error) {
+    items.error = error.what();
+    return items;
+  }
+}
+
+msg::Inspection DiskHost::answer(NodeId node, const msg::Inspect& request) {
+  const auto disk = disks_.disk_of(node);
+  msg::Inspection found =
+      disk ? archive::inspect_disk(disks_.files(*disk), run_, request) : msg::Inspection{request};
+  const auto& modules = archive::archived_modules(request, disks_.run().setup().nodes.at(node).name);
+  if (modules.empty()) return found;
+  try {
+    return archive::inspect_archive(archive(), modules, found);
+  } catch (const DiskError& error) {
+    archive::add_archive_trouble(found, error.what());
+    return found;
+  }
 }
 
 void DiskHost::send(Peer to, Channel /*channel*/, Bytes message) {

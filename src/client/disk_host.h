@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "client/folder/stored_disks.h"
+#include "store/archive_folder.h"
 
 namespace myelin {
 
@@ -32,11 +33,13 @@ class DiskHost final : public PosixHost {
   void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) override;
 
  private:
-  msg::Items answer(NodeId node, const msg::Read& request) const;
-  msg::Inspection answer(NodeId node, const msg::Inspect& request) const;
+  msg::Items answer(NodeId node, const msg::Read& request);
+  msg::Inspection answer(NodeId node, const msg::Inspect& request);
+  ArchiveFolder& archive();
 
   RunId run_;
   StoredDisks disks_;
+  std::optional<ArchiveFolder> archive_;  // once it has been found
   Actor* actor_ = nullptr;
   bool stopped_ = false;
   std::mutex mutex_;

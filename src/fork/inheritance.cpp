@@ -78,7 +78,8 @@ class PastWriter {
     for (Tick chunk = fork_.options.first_tick; chunk < start; chunk += kChunkTicks) {
       std::vector<Bytes> items = next_chunk();
       previous = decode_record_block(items.back()).digest;
-      store(homes, archive::PutChunk{base.module, chunk, std::move(items)});
+      archive::PutChunk whole{base.module, chunk, std::move(items)};
+      fork_.options.archive_replicated ? store_in_archive(std::move(whole)) : store(homes, std::move(whole));
     }
     Snapshot tail{snapshot.checkpoint};
     for (Tick from = start; Bytes & item : next_chunk()) {
@@ -112,6 +113,15 @@ class PastWriter {
   }
 
  private:
+  // The past may be many times what the nodes' disks hold.
+  void store_in_archive(archive::PutChunk chunk) {
+    await_writes(kWritesAtOnce - 1);
+    writes_.push_back(
+        std::async(std::launch::async, [this, request = archive::ForkRequest(std::move(chunk))] {
+          archive_disk(fork_)->call(fork_.id, request);
+        }));
+  }
+
   void store(const std::vector<NodeId>& nodes, archive::ForkRequest request) {
     const auto shared =
         std::make_shared<const std::vector<archive::ForkRequest>>(archive::split_request(std::move(request)));

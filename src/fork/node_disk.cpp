@@ -5,15 +5,19 @@
 #include <mutex>
 #include <semaphore>
 
+#include "archive/archived_units.h"
 #include "archive/messages.h"
+#include "archive/repair_units.h"
 #include "base/codec.h"
 #include "client/cluster/archive_survey.h"
 #include "client/cluster/key_file.h"
+#include "client/folder/archive_files.h"
 #include "client/folder/node_data.h"
 #include "client/folder/stalled_disks.h"
 #include "platform/posix/descriptor_budget.h"
 #include "platform/posix/interruption.h"
 #include "protocol/messages.h"
+#include "store/chunks.h"
 
 namespace myelin {
 namespace {
@@ -54,6 +58,29 @@ class NewDisk final : public NodeDisk {
 
  private:
   fs::path data_;
+};
+
+class ArchiveDisk final : public NodeDisk {
+ public:
+  explicit ArchiveDisk(const Setup& run) : run_(run) {}
+
+  archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) override {
+    ArchiveFolder folder = open_archive(ArchivePlace::of(run_));
+    if (const auto* chunk = std::get_if<archive::PutChunk>(&request)) {
+      Files& files = folder.of_chunk(chunk->start);
+      write_chunk(files, run, chunk->stream, chunk->start, chunk->items);
+      if (!archive::has_intact(files, run, {archive::RepairUnit::Kind::kChunk, chunk->stream, chunk->start}))
+        throw DiskError("a chunk in " + folder.place().folder + " reads back wrong");
+      return {};
+    }
+    const auto& wanted = std::get<archive::GetSnapshots>(request);
+    const std::vector<Tick>& ticks = run_.options.snapshots;
+    return get_snapshots(folder.of_snapshot(std::ranges::find(ticks, wanted.tick) - ticks.begin()), run_,
+                         wanted);
+  }
+
+ private:
+  const Setup& run_;
 };
 
 using Turns = std::counting_semaphore<>;
@@ -250,6 +277,8 @@ NodeDisks remote_disks(const std::vector<Address>& nodes, const Bytes& key) {
   for (const Address& node : nodes) disks.push_back(std::make_unique<RemoteDisk>(node, key, turns, judge));
   return disks;
 }
+
+std::shared_ptr<NodeDisk> archive_disk(const Setup& run) { return std::make_shared<ArchiveDisk>(run); }
 
 NodeDisks disks_of(const RunFolder& run) {
   if (!run.manifest().local) return remote_disks(run.addresses(), read_key(run.key_file()));

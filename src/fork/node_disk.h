@@ -23,5 +23,8 @@ using NodeDisks = std::vector<std::shared_ptr<NodeDisk>>;  // by node
 NodeDisks local_disks(const std::filesystem::path& run_folder, const Setup& setup);
 NodeDisks remote_disks(const std::vector<Address>& nodes, const Bytes& key);
 NodeDisks disks_of(const RunFolder& run);
+// For snapshots to be read and chunks to be stored, as this machine sees it. Its calls throw while it is
+// away.
+std::shared_ptr<NodeDisk> archive_disk(const Setup& run);
 
 }  // namespace myelin

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <future>
+#include <numeric>
 #include <utility>
 
 #include "base/errors.h"
@@ -37,11 +38,17 @@ class Search {
          std::string* trouble)
       : setup_(run), disks_(disks), record_(record), tick_(tick), trouble_(trouble) {}
 
-  // Each module's first home, then its second, then every other node.
+  // The archive, then each module's first home, then its second, then every other node.
   std::optional<std::vector<Snapshot>> run(std::span<const ModuleId> parts) && {
     const auto is_wanted = [&](ModuleId part) {
       return parts.empty() || std::ranges::binary_search(parts, part);
     };
+    if (setup_.options.archive_replicated && std::ranges::binary_search(setup_.options.snapshots, tick_)) {
+      std::vector<ModuleId> modules(found_.size());
+      std::iota(modules.begin(), modules.end(), 0);
+      std::erase_if(modules, std::not_fn(is_wanted));
+      take(kNoNode, fetch(*archive_disk(setup_), setup_.id, tick_, std::move(modules)), false);
+    }
     for (const std::size_t round : {0, 1, 2}) {
       Asked asked;
       for (ModuleId module = 0; module < found_.size(); ++module) {
@@ -69,19 +76,21 @@ class Search {
     for (const auto& [node, modules] : asked)
       answers.push_back(
           std::async(disks_[node]->launch(), fetch, std::ref(*disks_[node]), setup_.id, tick_, modules));
-    for (auto answer = answers.begin(); const auto& [node, modules] : asked) {
-      archive::ForkAnswer given = answer++->get();
-      if (trouble_ != nullptr && !given.error.empty()) *trouble_ = given.error;
-      for (Snapshot& snapshot : given.snapshots) {
-        const ModuleId module = module_of(snapshot);
-        // A running node may remove other pages before they have been copied.
-        const bool lasts = record_.progress.over() || is_kept(setup_.options, *snapshot.checkpoint);
-        if (!(lasts || copies_pages) || !is_whole(snapshot) || !is_saved(snapshot)) continue;
-        snapshot.pages = pages_on(node, snapshot.checkpoint);
-        if (!lasts && !copy_pages(snapshot)) continue;
-        if (given.abridged) complete(snapshot);
-        found_[module] = std::move(snapshot);
-      }
+    for (auto answer = answers.begin(); const auto& [node, modules] : asked)
+      take(node, answer++->get(), copies_pages);
+  }
+
+  void take(NodeId node, archive::ForkAnswer given, bool copies_pages) {
+    if (trouble_ != nullptr && !given.error.empty()) *trouble_ = given.error;
+    for (Snapshot& snapshot : given.snapshots) {
+      const ModuleId module = module_of(snapshot);
+      // A running node may remove other pages before they have been copied.
+      const bool lasts = record_.progress.over() || is_kept(setup_.options, *snapshot.checkpoint);
+      if (!(lasts || copies_pages) || !is_whole(snapshot) || !is_saved(snapshot)) continue;
+      snapshot.pages = pages_on(node, snapshot.checkpoint);
+      if (!lasts && !copy_pages(snapshot)) continue;
+      if (given.abridged) complete(snapshot);
+      found_[module] = std::move(snapshot);
     }
   }
 

@@ -138,13 +138,15 @@ void fetch_lists(const RunFolder& run, Setup& setup) {
   }
 }
 
-// With the snapshots that were asked for and reached, and one at its end.
+// With the snapshots that were asked for and reached, and one at its end. It has no archive.
 Setup with_last_snapshot(Setup setup, Tick saved) {
   const Tick last = round_down(saved, kBlockTicks);
   std::erase_if(setup.options.snapshots, [&](Tick tick) {
     return tick >= last || std::ranges::binary_search(setup.options.unasked_snapshots, tick);
   });
   setup.options.unasked_snapshots.clear();
+  setup.options.archive.clear();
+  setup.options.archive_replicated = false;
   if (last > setup.options.first_tick) setup.options.snapshots.push_back(last);
   return setup;
 }

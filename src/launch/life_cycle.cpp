@@ -13,6 +13,7 @@
 #include "client/cluster/key_file.h"
 #include "client/cluster/unheard_leader.h"
 #include "client/connection.h"
+#include "client/folder/archive_files.h"
 #include "client/folder/node_data.h"
 #include "client/folder/run_hints.h"
 #include "client/folder/stalled_disks.h"
@@ -399,7 +400,9 @@ bool repair_local_run(const RunFolder& folder, bool read_chunks) {
   std::vector<archive::OfflineDisk> disks;
   for (NodeId node = 0; const NodeSpec& spec : folder.setup()->nodes)
     disks.push_back({{spec.name, spec.machine}, files[node++].get()});
-  return archive::repair_offline(folder.setup()->id, disks, read_chunks);
+  const ArchivePlace place = ArchivePlace::of(*folder.setup());
+  auto archived = if_readable([&] { return place ? std::optional(open_archive(place)) : std::nullopt; });
+  return archive::repair_offline(folder.setup()->id, disks, read_chunks, archived ? &*archived : nullptr);
 }
 
 bool spread_seats(RunFolder folder) {

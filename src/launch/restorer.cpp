@@ -76,6 +76,11 @@ std::optional<Restorer::Loss> Restorer::find_loss(const ClusterView& view, Modul
     with_a_past += copy->gap_to > view.setup().options.first_tick ? 1 : 0;
     if (reaches) loss.headway += copy->gap_from - copy->lists_lacking;
   }
+  // What cannot be read there is not lost.
+  const auto misses_archive = [](const NodeView& node) {
+    return node.status && !node.status->disk.archive_trouble.empty();
+  };
+  if (has_state && std::ranges::any_of(view.nodes(), misses_archive)) return std::nullopt;
   // A holder with the state may yet find its older files on any node.
   loss.certain &= !has_state;
   loss.only_files =

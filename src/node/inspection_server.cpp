@@ -46,10 +46,26 @@ void InspectionServer::answer(Peer client, RunId run, const msg::Inspect& reques
       },
       [this, client, run, findings = expect_(run, request)](msg::Inspection found,
                                                             const std::string& /*error*/) {
-        served_.erase(client);
-        found.draining = draining_;
-        findings(found);
-        host_.send(client, Channel::kBulk, encode_envelope({run, std::move(found)}));
+        add_archived(std::move(found), [this, client, run, findings](msg::Inspection all) {
+          served_.erase(client);
+          all.draining = draining_;
+          findings(all);
+          host_.send(client, Channel::kBulk, encode_envelope({run, std::move(all)}));
+        });
+      });
+}
+
+void InspectionServer::add_archived(msg::Inspection found, std::function<void(msg::Inspection)> then) {
+  const std::vector<ModuleId>& modules = archive::archived_modules(found.request, name_);
+  if (modules.empty()) return then(std::move(found));
+  archive_.run(
+      found.request.archive,
+      [modules, found](Files& /*own*/, ArchiveFolder& folder) {
+        return archive::inspect_archive(folder, modules, found);
+      },
+      [found, then = std::move(then)](msg::Inspection all, const std::string& error) {
+        if (!error.empty()) archive::add_archive_trouble(all = found, error);
+        then(std::move(all));
       });
 }
 

@@ -64,8 +64,8 @@ class NodeActor final : public Node {
   }
 
   Nanos poll() override {
-    const Nanos wake =
-        std::min({current_.poll(), surveyor_.poll(), stored_.poll(), large_.poll(), availability_.poll()});
+    const Nanos wake = std::min({current_.poll(), surveyor_.poll(), stored_.poll(), large_.poll(),
+                                 availability_.poll(), inspections_.poll(), offer_live_run()});
     inspections_.set_draining(!availability_.in_service());
     const archive::Service::Stage stage{progress() != nullptr ? progress()->entries : 0, settled()};
     return std::min(
@@ -80,6 +80,15 @@ class NodeActor final : public Node {
   }
 
  private:
+  Nanos offer_live_run() {
+    constexpr Nanos kGap = 500 * kMillisecond;
+    const Participant* own = current_.participant();
+    if (own == nullptr || !own->in_progress() || own->blueprint()->options.archive.empty()) return kNever;
+    if (host_.now() < offer_at_) return offer_at_;
+    archive_.attend(ArchivePlace::of(*own->blueprint()), own->keepers());
+    return offer_at_ = host_.now() + kGap;
+  }
+
   RunId paced_run() const {
     const Participant* own = current_.participant();
     return own != nullptr && own->in_progress() && own->blueprint()->options.paced ? own->id() : 0;
@@ -116,6 +125,7 @@ class NodeActor final : public Node {
     if (called_off_ == run) status.since_call_off = host_.now() - called_off_at_;
     if (is_past(run) || request.adopted > 0) return stored_.describe(to, run, request, std::move(status));
     if (current_.in(run) != nullptr) {
+      status.disk.archive_trouble = archive_.archive_trouble(run);
       participant->describe(request, status);
       status.replica.given_up = current_.tenure().given_up();
       status.replica.undone = current_.tenure().undone();
@@ -166,10 +176,12 @@ class NodeActor final : public Node {
                             {.leave = [this](RunId run) { current_.abandon(run); },
                              .repaired = [this](RunId run) { current_.note_repair(run); }}};
   Availability availability_{host_, identity_, peers_, current_, archive_};
-  InspectionServer inspections_{host_, reader_jobs_, std::bind_front(&NodeActor::expect, this)};
+  InspectionServer inspections_{host_, identity_.names[identity_.id], reader_jobs_,
+                                std::bind_front(&NodeActor::expect, this)};
   Surveyor surveyor_{host_, identity_.id, identity_.names, identity_.threads};
   std::optional<RunId> called_off_;  // by the last `stop`
   Nanos called_off_at_ = 0;
+  Nanos offer_at_ = INT64_MIN;
   Lifeline lifeline_;
 };
 

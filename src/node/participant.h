@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/inventory.h"
+#include "node/chunk_keepers.h"
 #include "node/file_server.h"
 #include "node/mender.h"
 #include "node/record_server.h"
@@ -44,6 +45,7 @@ class Participant {
   const std::shared_ptr<const Blueprint>& blueprint() const { return context_.run; }
   const Progress& progress() const { return context_.progress; }
   const std::vector<NodeId>& members() const { return context_.members; }
+  auto keepers() const { return chunk_keepers(context_); }
   bool in_progress() const { return context_.has_clock() && !progress().over(); }
   // It has heard from a leader lately.
   bool led() const { return context_.led(); }

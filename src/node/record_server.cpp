@@ -51,6 +51,11 @@ void RecordServer::receive(Peer from, const msg::Read& read) {
 }
 
 void RecordServer::poll() {
+  serve_readers();
+  context_.wake_at(archive_.poll());
+}
+
+void RecordServer::serve_readers() {
   const std::tuple marks(context_.progress.saved, member_.entries(), context_.progress.phase);
   if (std::exchange(marks_, marks) != marks) {
     for (auto& [peer, reader] : readers_) {
@@ -151,20 +156,51 @@ void RecordServer::answer_from_disk(Peer peer, const msg::Read& read, msg::Items
         return stored.items.empty() ? Bytes{} : encode_envelope({run, std::move(stored)});
       },
       [this, peer, none = std::move(none), expected](Bytes message, const std::string& error) {
-        if (const auto asker = readers_.find(peer); asker != readers_.end()) {
-          asker->second.on_disk = false;
-          // A client's streams may each have asked for it.
-          if (!is_client(peer) && !message.empty())
-            asker->second.leaving.add({none.stream, none.from}, message.size());
-        }
-        if (!message.empty()) return context_.send_encoded(peer, std::move(message), Channel::kPast);
-        if (expected) doubt(none);
+        if (const auto asker = readers_.find(peer); asker != readers_.end()) asker->second.on_disk = false;
         msg::Items answer = none;
         answer.error = error;
-        // A member that has restarted may yet learn that these entries are committed.
-        if (answer.stream == kLogStream) answer.limit = member_.entries();
-        context_.send(peer, std::move(answer), Channel::kPast);
+        if (!context_.run->options.archive.empty() && may_be_archived(answer))
+          return answer_from_archive(peer, std::move(answer), std::move(message), expected);
+        conclude(peer, std::move(answer), std::move(message), expected);
       });
+}
+
+// Whether it may tell that holder to do without a chunk of which it has a good copy itself.
+bool RecordServer::keeps_for(Peer holder, const msg::Items& chunk) const {
+  const std::vector<NodeId> staying = context_.placement.staying(chunk.stream);
+  const std::vector<NodeSpec>& nodes = context_.run->nodes;
+  return std::ranges::count(staying, holder) > 0 && std::ranges::count(staying, context_.self) > 0 &&
+         !context_.progress.is_draining(context_.self) &&
+         outranks(nodes[context_.self].name, nodes[holder].name, chunk.stream, chunk.from);
+}
+
+// The reader's other streams do not wait for this.
+void RecordServer::answer_from_archive(Peer peer, msg::Items none, Bytes own_copy, bool expected) {
+  const bool vouches =
+      !is_client(peer) && none.from % kChunkTicks == 0 &&
+      (context_.run->options.archive_replicated || (!own_copy.empty() && keeps_for(peer, none)));
+  if (!vouches && !own_copy.empty()) return conclude(peer, std::move(none), std::move(own_copy), expected);
+  archive_.read(
+      peer, ArchivePlace::of(*context_.run), none, vouches,
+      [this, peer, none, own_copy = std::move(own_copy), expected](Bytes message, const std::string& error) {
+        msg::Items answer = none;
+        if (answer.error.empty()) answer.error = error;
+        conclude(peer, std::move(answer), message.empty() ? own_copy : std::move(message),
+                 expected && error.empty());
+      });
+}
+
+void RecordServer::conclude(Peer peer, msg::Items none, Bytes message, bool expected) {
+  if (!message.empty()) {
+    // A client's streams may each have asked for it.
+    if (const auto asker = readers_.find(peer); asker != readers_.end() && !is_client(peer))
+      asker->second.leaving.add({none.stream, none.from}, message.size());
+    return context_.send_encoded(peer, std::move(message), Channel::kPast);
+  }
+  if (expected) doubt(none);
+  // A member that has restarted may yet learn that these entries are committed.
+  if (none.stream == kLogStream) none.limit = member_.entries();
+  context_.send(peer, std::move(none), Channel::kPast);
 }
 
 void RecordServer::doubt(const msg::Items& answer) {

@@ -7,6 +7,7 @@
 #include "node/copy.h"
 #include "node/leaving_answers.h"
 #include "node/stored_runs.h"
+#include "store/archived_reads.h"
 
 namespace myelin {
 
@@ -36,6 +37,10 @@ class RecordServer {
   void answer(Peer peer, Reader& reader, const msg::Read& read);
   void answer_from_log(Peer peer, msg::Items none, std::vector<BlockPtr> blocks);
   void answer_from_disk(Peer peer, const msg::Read& read, msg::Items none, bool expected);
+  void answer_from_archive(Peer peer, msg::Items none, Bytes own_copy, bool expected);
+  bool keeps_for(Peer holder, const msg::Items& chunk) const;
+  void conclude(Peer peer, msg::Items none, Bytes message, bool expected);
+  void serve_readers();
   void doubt(const msg::Items& answer);
 
   RunContext& context_;
@@ -43,6 +48,7 @@ class RecordServer {
   std::map<ModuleId, Copy>& copies_;
   const StoredRuns& stored_;
   std::map<Peer, Reader> readers_;
+  ArchivedReads archive_{context_.host};
   std::tuple<Tick, LogIndex, Phase> marks_;
   Peer turn_ = 0;
   std::size_t cost_ = 0;  // of this poll's answers

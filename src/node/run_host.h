@@ -60,6 +60,10 @@ class RunHost : public Host {
   void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) override {
     host_.disk(lane, std::move(work), std::move(done));
   }
+  void disk_elsewhere(std::function<void(Files&, const OpenFolder&)> work,
+                      std::function<void()> done) override {
+    host_.disk_elsewhere(std::move(work), std::move(done));
+  }
   Nanos disk_overdue(DiskLane lane) override { return host_.disk_overdue(lane); }
 
  private:

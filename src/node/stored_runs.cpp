@@ -114,11 +114,14 @@ void StoredRuns::answer_next(Peer client, Reader& reader) {
       run,
       [cache = jobs_.lane_for(run) == DiskLane::kUpkeep ? upkeep_cache_ : cache_, run, read](Files& files) {
         const StoredRun* stored = cache->open(files, run, read.adopted);
-        return stored == nullptr ? Bytes()
-                                 : encode_envelope({run, stored->read(0, read, kAnswerBytesOverNetwork)});
+        if (stored == nullptr) return Answer();
+        msg::Items items = stored->read(0, read, kAnswerBytesOverNetwork);
+        if (items.items.empty() && may_be_archived(items) && !stored->setup().options.archive.empty())
+          return Answer{{}, ArchivePlace::of(stored->setup()), std::move(items)};
+        return Answer{encode_envelope({run, std::move(items)})};
       },
-      [this, client](Bytes message, const std::string& /*error*/) {
-        if (!message.empty()) host_.send(client, Channel::kBulk, std::move(message));
+      [this, client](Answer answer, const std::string& /*error*/) {
+        send(client, std::move(answer));
         const auto found = readers_.find(client);
         if (found == readers_.end()) return;
         found->second.on_disk = false;
@@ -126,10 +129,23 @@ void StoredRuns::answer_next(Peer client, Reader& reader) {
       });
 }
 
+void StoredRuns::send(Peer client, Answer answer) {
+  if (!answer.message.empty()) return host_.send(client, Channel::kBulk, std::move(answer.message));
+  if (!answer.archive) return;
+  archive_.read(
+      client, answer.archive, answer.none, false,
+      [this, client, run = answer.archive.run, none = answer.none](Bytes message, const std::string& error) {
+        msg::Items items = none;
+        if (items.error.empty()) items.error = error;
+        host_.send(client, Channel::kBulk,
+                   message.empty() ? encode_envelope({run, std::move(items)}) : std::move(message));
+      });
+}
+
 // An answer is read only when the connection has room for it.
 Nanos StoredRuns::poll() {
   constexpr Nanos kBacklogWait = 2 * kMillisecond;
-  Nanos wake = kNever;
+  Nanos wake = archive_.poll();
   std::erase_if(readers_, [](const auto& reader) { return reader.second.waiting.empty(); });
   for (auto& [client, reader] : readers_) {
     if (reader.on_disk) continue;

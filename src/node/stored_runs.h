@@ -6,6 +6,7 @@
 
 #include "control/stored_run.h"
 #include "node/reader_jobs.h"
+#include "store/archived_reads.h"
 
 namespace myelin {
 
@@ -46,7 +47,15 @@ class StoredRuns {
     bool on_disk = false;  // the first of them
   };
 
+  // A message, and what else there is to try if that has no items.
+  struct Answer {
+    Bytes message;
+    ArchivePlace archive;
+    msg::Items none;
+  };
+
   void answer_next(Peer client, Reader& reader);
+  void send(Peer client, Answer answer);
 
   Host& host_;
   ReaderJobs& jobs_;
@@ -55,6 +64,7 @@ class StoredRuns {
   std::size_t describing_ = 0;
   bool sending_setup_ = false;
   std::map<Peer, Reader> readers_;
+  ArchivedReads archive_{host_};
   Lifeline lifeline_;
 };
 

@@ -27,7 +27,8 @@ double record_growth(const Model& model, const Wiring& wiring, const Costs& cost
   const NeuronRange neurons = model.part(part).neurons;
   const ModuleSpec& spec = model.modules[module];
   double spikes = 0;  // in a tick
-  for (std::size_t index = 0; index < spec.populations.size(); ++index) {
+  const bool measured = !costs.activity.spikes.empty();
+  for (std::size_t index = 0; measured && index < spec.populations.size(); ++index) {
     const NeuronRange all = spec.populations[index].neurons;
     const double here = clipped(Group{module, {all}}, neurons).size();
     if (spec.populations[index].record)

@@ -52,6 +52,9 @@ struct Address {
   bool operator==(const Address&) const = default;
 };
 
+// Throws DiskError if that folder is not there. It is never made anew.
+using OpenFolder = std::function<std::shared_ptr<Files>(const std::string& path)>;
+
 class Host {
  public:
   virtual ~Host() = default;
@@ -107,6 +110,12 @@ class Host {
   virtual void compute(std::int64_t rank, std::function<void(Parallel&)> work,
                        std::function<void()> done) = 0;
   virtual void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) = 0;
+  // The same on a thread of its own, for folders besides the node's, which may hang for good. Nothing waits
+  // for it, not even the end of the process.
+  virtual void disk_elsewhere(std::function<void(Files&, const OpenFolder&)> /*work*/,
+                              std::function<void()> /*done*/) {
+    MYELIN_CHECK(false);
+  }
   // For how long that lane's call to the disk has been under way, beyond what even a slow disk takes.
   virtual Nanos disk_overdue(DiskLane /*lane*/) { return 0; }
   // The input log gives up a second sooner. So where all disks stall together, no leader is left to blame

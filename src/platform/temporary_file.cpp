@@ -6,11 +6,18 @@
 
 namespace myelin {
 
-TemporaryFile::TemporaryFile(const std::string& neighbour) {
-  static std::atomic<std::uint64_t> made = 0;
-  path_ = fmt::format("{}{}{:016}-parts", neighbour.substr(0, neighbour.rfind('/') + 1), kTemporaryPrefix,
-                      ++made);
-}
+namespace {
+
+std::atomic<std::uint64_t> temporary_files_made = 0;
+
+}  // namespace
+
+TemporaryFile::TemporaryFile(const std::string& neighbour)
+    : TemporaryFile(neighbour, ++temporary_files_made) {}
+
+TemporaryFile::TemporaryFile(const std::string& neighbour, std::uint64_t number)
+    : path_(fmt::format("{}{}{:016}-parts", neighbour.substr(0, neighbour.rfind('/') + 1), kTemporaryPrefix,
+                        number)) {}
 
 void TemporaryFile::change(Files& files, const std::function<void()>& calls) {
   if (gone_) throw DiskError("an earlier write to " + path_ + " has failed");

@@ -13,6 +13,8 @@ class TemporaryFile {
  public:
   // It will be in the same folder as that path.
   explicit TemporaryFile(const std::string& neighbour);
+  // For a folder that other processes write too, none of which has that number.
+  TemporaryFile(const std::string& neighbour, std::uint64_t number);
 
   const std::string& path() const { return path_; }
   std::size_t size() const { return size_; }

@@ -47,8 +47,10 @@ std::string describe(const DiskForecast& forecast, std::string_view disk) {
                      describe_bytes(forecast.free), describe_bytes(forecast.growth * kTicksInASecond));
 }
 
-std::string advice_on_room(bool /*has_archive*/) {
-  return "make room, use more machines, or set `record = false` for populations that you will not read";
+std::string advice_on_room(bool has_archive) {
+  return fmt::format(
+      "make room, use more machines, {}or set `record = false` for populations that you will not read",
+      has_archive ? "" : "give `run --archive DIR`, ");
 }
 
 }  // namespace myelin

@@ -189,6 +189,7 @@ void ChunkStore::copy(std::vector<Bytes> items) {
 
 void ChunkStore::receive(NodeId from, msg::Items& items) {
   if (step_ != Step::kAsked || items.from != wanted()) return;
+  if (items.archived) return settle(checked_, true);
   if (!items.items.empty()) return copy(std::move(items.items));
   ask_at_ = context_.now + kAskGap;
   if (!items.error.empty()) lacking_.erase(from);

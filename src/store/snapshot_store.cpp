@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "store/layout.h"
 #include "store/patience.h"
 #include "store/spill.h"
 
@@ -81,11 +82,27 @@ void SnapshotStore::complete() {
     postponed_.clear();
     ++rounds_;
   }
-  if (!fetcher_.wanted() && !unchecked_.empty()) check(unchecked_.extract(unchecked_.begin()).value());
+  if (!fetcher_.wanted() && !in_archive_ && !unchecked_.empty())
+    check(unchecked_.extract(unchecked_.begin()).value());
+  context_.wake_at(archive_.poll());
   fetcher_.poll();
 }
 
 void SnapshotStore::check(std::uint32_t number) {
+  if (!context_.run->options.archive_replicated) return fetch(number);
+  in_archive_ = true;
+  archive_.run(
+      ArchivePlace::of(*context_.run),
+      [module = module_, number](Files& /*own*/, ArchiveFolder& archive) {
+        return archive.of_snapshot(number).exists(layout::snapshot(archive.place().run, module, number));
+      },
+      [this, number](bool archived, const std::string& /*error*/) {
+        in_archive_ = false;
+        if (!archived) fetch(number);
+      });
+}
+
+void SnapshotStore::fetch(std::uint32_t number) {
   checking_ = number;
   pages_ = std::make_shared<std::vector<FileId>>();
   const FileId id{FileId::Kind::kSnapshot, module_, number};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/archive_jobs.h"
 #include "store/file_fetcher.h"
 #include "store/snapshots.h"
 
@@ -31,6 +32,7 @@ class SnapshotStore {
  private:
   void write(Snapshot snapshot);
   void check(std::uint32_t number);
+  void fetch(std::uint32_t number);
   void hear(const FileFetcher::Attempt& attempt);
 
   RunContext& context_;
@@ -47,6 +49,8 @@ class SnapshotStore {
   Nanos postponed_until_ = 0;
   unsigned rounds_ = 0;  // of those
   FileFetcher fetcher_;
+  ArchiveJobs archive_{context_.host};
+  bool in_archive_ = false;  // it is looking there
   Lifeline lifeline_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "platform/posix/posix_files.h"
 #include "store/layout.h"
 
 namespace myelin {
@@ -34,6 +35,9 @@ class CalledFiles final : public Files {
  public:
   CalledFiles(const fs::path& data, bool changes)
       : files_(open_files(data)), caller_(data), changes_(changes) {}
+  explicit CalledFiles(const fs::path& existing) : caller_(existing), changes_(false) {
+    files_ = caller_([existing] { return std::shared_ptr(open_existing_files(existing)); });
+  }
 
   bool exists(Path path) override { return look(&Files::exists, path); }
   std::vector<std::string> list(Path folder) override { return look(&Files::list, folder); }
@@ -99,6 +103,10 @@ std::unique_ptr<Files> read_node_data(const RunFolder& folder, NodeId node) {
   if (if_readable([&] { return on_node_data(folder, node, is_missing); })) return nullptr;
   if (folder.gathered()) return open_files(folder.node_data(node));
   return std::make_unique<CalledFiles>(folder.node_data(node), false);
+}
+
+std::unique_ptr<Files> open_watched_folder(const fs::path& folder) {
+  return std::make_unique<CalledFiles>(folder);
 }
 
 std::vector<std::unique_ptr<Files>> change_node_data(const RunFolder& folder) {

@@ -13,6 +13,9 @@ std::unique_ptr<Files> read_node_data(const RunFolder& folder, NodeId node);
 // now, and waits for one that begins to later. By node.
 std::vector<std::unique_ptr<Files>> change_node_data(const RunFolder& folder);
 
+// Likewise for any folder that is there, and is never made anew. Throws DiskError.
+std::unique_ptr<Files> open_watched_folder(const std::filesystem::path& folder);
+
 // As DiskCaller, for one call.
 template <class Work>
 auto on_node_data(const RunFolder& folder, NodeId node, Work work) {

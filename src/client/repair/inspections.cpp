@@ -19,8 +19,10 @@ std::map<NodeId, msg::Inspection> Inspections::take() {
 }
 
 void Inspections::receive(NodeId node, msg::Inspection inspection) {
-  for (const HeldItems& held : inspection.held)
-    MYELIN_WELL_FORMED(held.from >= 0 && held.from < std::int64_t{1} << 62);
+  for (const auto* list : {&inspection.held, &inspection.archived}) {
+    for (const HeldItems& held : *list)
+      MYELIN_WELL_FORMED(held.from >= 0 && held.from < std::int64_t{1} << 62);
+  }
   if (inspection.request != request_ || std::ranges::count(awaited_, node) == 0) return;
   if (inspection.at_work && inspection.problems.empty()) {
     at_work_ = true;

@@ -22,11 +22,21 @@ namespace {
 struct Holdings {
   std::vector<std::pair<NodeId, HeldItems>> logged;
   std::vector<std::pair<NodeId, HeldItems>> chunk;  // the one being checked
+  std::optional<HeldItems> archived;                // likewise
   std::vector<Shortage> shortages;
 };
 
 // As a node words it, or a command that reads a local run's disks itself.
 bool tells_of_hang(const std::string& problem) { return problem.ends_with("does not answer"); }
+
+// The run's folder may have missed a founding.
+ArchivePlace archive_of(const Setup& setup, const ClusterView& cluster) {
+  if (setup.options.archive.empty() || !cluster.later_roster()) return ArchivePlace::of(setup);
+  Setup later{.id = setup.id, .options = setup.options};
+  later.generation = cluster.later_roster()->generation;
+  later.foundings = cluster.later_roster()->foundings;
+  return ArchivePlace::of(later);
+}
 
 class Checker {
  public:
@@ -34,11 +44,14 @@ class Checker {
   RecordCheck check_all(Nanos reading_time, const WorkMeter& meter = {});
 
  private:
-  void inspect(const msg::Inspect& request);
+  void inspect(msg::Inspect request);
+  void name_archive_readers(msg::Inspect& request) const;
+  void note_archived(NodeId node, msg::Inspection& found, const archive::Archived& archived);
+  Shortage judge_archived(const std::vector<NodeId>& have, const LeavingNodes::Name& name);
   void note_problems(NodeId node, const msg::Inspection& found, const archive::Inventory& inventory);
   void note_damage(NodeId node, const archive::RepairUnit& unit);
   void judge_chunk(StreamId stream, std::int64_t from, bool was_read);
-  Shortage judge_item(StreamId stream, std::int64_t position, std::vector<NodeId> have);
+  Shortage judge_item(StreamId stream, std::int64_t position, std::vector<NodeId> have, bool archived);
   void judge_state(ModuleId module);
   std::string exposure();
   std::string exposure_of_a_founding() const;
@@ -58,6 +71,10 @@ class Checker {
   std::set<NodeId> with_damage_;
   std::map<NodeId, std::string> stalled_;  // their names. The repair may have put a copy on any disk
   std::vector<NodeId> without_a_vote_;     // members of a run that has a leader
+  const ArchivePlace archive_;
+  std::vector<const archive::Inventory*> with_archive_;  // of the nodes that have looked there
+  std::set<std::string> archive_problems_;
+  bool archive_unread_ = false;
   RecordCheck result_;
   ZoneRisks risks_{setup_, result_.progress.over()};
   const bool has_lone_member_ = lone_member(risks_.domains(), members_) != kNoNode;
@@ -69,6 +86,7 @@ Checker::Checker(const Setup& setup, const ClusterView& cluster, const AskNodes&
       ask_(ask),
       placement_(cluster.placement()),
       members_(cluster.members()),
+      archive_(archive_of(setup, cluster)),
       result_{cluster.progress(), cluster.stored()} {
   for (NodeId node = 0; node < setup_.nodes.size(); ++node) {
     const NodeView& view = cluster.nodes()[node];
@@ -80,7 +98,44 @@ Checker::Checker(const Setup& setup, const ClusterView& cluster, const AskNodes&
   }
 }
 
-void Checker::inspect(const msg::Inspect& request) {
+// Each holder looks after it has read its own disk, since it may be letting go of a file just then.
+void Checker::name_archive_readers(msg::Inspect& request) const {
+  request.archive = archive_;
+  for (ModuleId module = 0; archive_ && !answering_.empty() && module < placement_.holders.size(); ++module) {
+    std::vector<NodeId> readers;
+    for (const Holder& holder : placement_.holders[module]) {
+      if (std::ranges::count(answering_, holder.node) > 0) readers.push_back(holder.node);
+    }
+    if (readers.empty() || result_.from_disks) readers = {answering_[module % answering_.size()]};
+    for (const NodeId reader : readers) request.archive_readers[setup_.nodes[reader].name].push_back(module);
+  }
+}
+
+void Checker::note_archived(NodeId node, msg::Inspection& found, const archive::Archived& archived) {
+  for (HeldItems& held : found.archived) {
+    std::optional<HeldItems>& kept = streams_[held.stream].archived;
+    result_.bytes += kept ? 0 : held.bytes;
+    kept = std::move(held);
+  }
+  const auto tell = [&](const std::string& problem) {
+    if (archive_problems_.insert(problem).second) result_.problems.push_back(problem);
+  };
+  for (const archive::RepairUnit& unit : archived.damaged) {
+    if (unit.stream >= setup_.model.part_count()) continue;
+    tell(fmt::format("in the archive, {} of module {} is damaged",
+                     unit.kind == archive::RepairUnit::Kind::kChunk
+                         ? fmt::format("the chunk from tick {}", unit.position)
+                         : "a snapshot",
+                     setup_.model.part_name(unit.stream)));
+  }
+  if (archived.trouble.empty()) return;
+  archive_unread_ = true;
+  tell(fmt::format("the archive cannot be read{}: {}",
+                   result_.from_disks ? "" : " on " + setup_.nodes[node].name, archived.trouble));
+}
+
+void Checker::inspect(msg::Inspect request) {
+  name_archive_readers(request);
   auto answers = ask_(answering_, request);
   std::erase_if(answering_, [&](NodeId node) { return !answers.contains(node) || answers[node].at_work; });
   std::erase_if(result_.has_a_part,
@@ -90,6 +145,7 @@ void Checker::inspect(const msg::Inspect& request) {
     std::ranges::copy(inventory.problems, std::back_inserter(found.problems));
     if (std::ranges::any_of(found.problems, tells_of_hang)) stalled_[node] = setup_.nodes[node].name;
     if (found.at_work) continue;
+    note_archived(node, found, inventory.archived);
     if (found.draining) {
       leaving_.add(node);
       risks_.do_without(node);
@@ -107,7 +163,9 @@ void Checker::inspect(const msg::Inspect& request) {
       (request.of_logs() ? holdings.logged : holdings.chunk).emplace_back(node, std::move(held));
     }
     if (inventory.has_damage()) with_damage_.insert(node);
-    if (request.of_logs()) inventories_[node] = std::move(inventory);
+    if (!request.of_logs()) continue;
+    const archive::Inventory& kept = inventories_[node] = std::move(inventory);
+    if (!kept.archived.holdings.empty()) with_archive_.push_back(&kept);
   }
 }
 
@@ -170,8 +228,18 @@ std::string Checker::beside_stalled_disks(const std::vector<NodeId>& have) const
                      fmt::join(std::views::values(stalled_), ", "));
 }
 
-// Without a reason if all is well. Those that `have` it at the start count without being compared.
-Shortage Checker::judge_item(StreamId stream, std::int64_t position, std::vector<NodeId> have) {
+// No failure takes both the archive and a node.
+Shortage Checker::judge_archived(const std::vector<NodeId>& have, const LeavingNodes::Name& name) {
+  if (archive_.replicated || !std::ranges::all_of(have, [&](NodeId node) { return leaving_.contains(node); }))
+    return {};
+  leaving_.rely_on(have, name);
+  return {.copies = 1, .reason = "the only good copy is in the archive"};
+}
+
+// Without a reason if all is well. Those that `have` it at the start count without being compared, and so
+// does the archive.
+Shortage Checker::judge_item(StreamId stream, std::int64_t position, std::vector<NodeId> have,
+                             bool archived) {
   struct Copy {
     NodeId node;
     Digest hash;
@@ -210,6 +278,13 @@ Shortage Checker::judge_item(StreamId stream, std::int64_t position, std::vector
         stream == kLogStream ? position + 1 : std::min(position + kBlockTicks, result_.progress.saved);
     return describe(stream, position, end, setup_.model);
   };
+  if (const std::optional<HeldItems>& held = holdings.archived;
+      held && position >= held->from && position < held->to()) {
+    if (!copies.empty() && held->hashes[(position - held->from) / kBlockTicks] != best->hash)
+      return {.reason = "the copies differ between the archive and " + names(have)};
+    archived = true;
+  }
+  if (archived) return judge_archived(have, std::cref(name));
   const std::vector<NodeId> staying = leaving_.staying(have, std::cref(name));
   // A live run's last entries are still on their way to one member, so there the members' zones decide.
   // But a member that is alone in its zone should have had them before they counted.
@@ -217,6 +292,9 @@ Shortage Checker::judge_item(StreamId stream, std::int64_t position, std::vector
       position + kChunkPositions < result_.progress.entries)
     risks_.see_copies(staying, std::cref(name));
   if (machines(staying) >= 2) return {};
+  if (archive_unread_ && stream != kLogStream &&
+      round_up(position + 1, kChunkTicks) <= result_.progress.saved)
+    return {.copies = -1, .reason = "cannot be counted without the archive"};
   const int count = have.empty() ? 0 : 1;
   if (!stalled_.empty()) return {.copies = count, .reason = beside_stalled_disks(have)};
   const std::vector<NodeId> lack = lacking(stream, have);
@@ -233,6 +311,10 @@ void Checker::judge_chunk(StreamId stream, std::int64_t from, bool was_read) {
   for (const auto& [node, inventory] : inventories_) {
     if (!was_read && inventory.holding(stream).has_chunk(from)) listing.push_back(node);
   }
+  const bool archived =
+      !was_read && archive::is_archived(with_archive_, {archive::RepairUnit::Kind::kChunk, stream, from});
+  const auto stays = [&](NodeId node) { return !leaving_.contains(node); };
+  if (archived && (archive_.replicated || std::ranges::any_of(listing, stays))) return;
   if (machines(listing) >= 2) {
     const auto name = [&] { return describe(stream, from, from + kChunkPositions, setup_.model); };
     if (const auto staying = leaving_.staying(listing, name); machines(staying) >= 2)
@@ -242,13 +324,14 @@ void Checker::judge_chunk(StreamId stream, std::int64_t from, bool was_read) {
   const std::int64_t step = positions_per_item(stream);
   std::vector<Shortage>& shortages = holdings.shortages;
   for (std::int64_t position = from; position < std::min(from + kChunkPositions, limit); position += step) {
-    Shortage found = judge_item(stream, position, listing);
+    Shortage found = judge_item(stream, position, listing, archived);
     if (found.reason.empty()) continue;
     if (shortages.empty() || shortages.back().to != position || shortages.back().reason != found.reason)
       shortages.push_back({stream, position, position, found.copies, std::move(found.reason)});
     shortages.back().to = std::min(position + step, limit);
   }
   holdings.chunk.clear();
+  holdings.archived.reset();
 }
 
 void Checker::judge_state(ModuleId module) {
@@ -381,7 +464,7 @@ RecordCheck Checker::check_all(Nanos reading_time, const WorkMeter& meter) {
   result_.relied_on = leaving_.relied_on();
   result_.thin_snapshots = snapshots.short_of_copies;
   std::ranges::move(snapshots.short_of_copies, std::back_inserter(result_.problems));
-  if (stalled_.empty()) result_.lost_snapshots = std::move(snapshots.lost);
+  if (stalled_.empty() && !archive_unread_) result_.lost_snapshots = std::move(snapshots.lost);
   if (!result_.intact() && with_damage_.empty() && !result_.from_disks)
     std::ranges::copy(std::views::values(stalled_), std::back_inserter(result_.worth_awaiting));
   judge_zones();

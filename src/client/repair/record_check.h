@@ -14,7 +14,7 @@ struct Shortage {
   StreamId stream = 0;
   std::int64_t from = 0;
   std::int64_t to = 0;
-  int copies = 0;  // 0 if they differ
+  int copies = 0;  // 0 if they differ, and -1 if the archive, which may have them, cannot be read
   std::string reason;
 };
 

@@ -50,11 +50,18 @@ SnapshotCopies copies_of_snapshot(const Setup& setup, bool over, const Inventori
 SnapshotCheck check_snapshots(const Setup& setup, const Progress& progress, const Inventories& inventories,
                               ZoneRisks& risks, LeavingNodes& leaving) {
   SnapshotCheck check;
+  std::vector<const archive::Inventory*> with_archive;
+  for (const auto& [node, inventory] : inventories) {
+    if (!inventory.archived.holdings.empty()) with_archive.push_back(&inventory);
+  }
   const std::vector<Tick>& ticks = setup.options.snapshots;
   for (std::uint32_t number = 0; number < ticks.size() && ticks[number] <= progress.saved; ++number) {
     const Tick tick = ticks[number];
     for (ModuleId module = 0; module < setup.model.part_count() && tick > setup.options.first_tick;
          ++module) {
+      // Only a replicated archive has any.
+      if (archive::is_archived(with_archive, {archive::RepairUnit::Kind::kSnapshot, module, number}))
+        continue;
       const auto name = [&] { return describe_snapshot(setup, module, number); };
       SnapshotCopies copies = copies_of_snapshot(setup, progress.over(), inventories, module, number);
       const std::vector<NodeId> staying = leaving.staying(copies.whole, name);

@@ -198,7 +198,8 @@ void add_check(const RunFolder& folder, const RecordCheck& check, Json& status) 
       if (folder.gathered() && copies == 1) continue;
       status["degraded"].push_back(describe(stream, from, to, setup.model) + ": " + reason);
     } else {
-      add_short_range(setup.model.module_of(stream).name, from, to, copies, status);
+      add_short_range(setup.model.module_of(stream).name, from, to, copies < 0 ? Json() : Json(copies),
+                      status);
     }
   }
   if (check.unread_from < check.progress.saved) {

@@ -8,6 +8,7 @@
 #include <asio/post.hpp>
 #include <csignal>
 #include <fstream>
+#include <mutex>
 
 #include "base/errors.h"
 #include "platform/posix/arenas.h"
@@ -136,6 +137,15 @@ class AsioHost final : public PosixHost {
           deliver(completions_, std::move(done));
         });
   }
+  void disk_elsewhere(std::function<void(Files&, const OpenFolder&)> work, Task done) override {
+    MYELIN_CHECK(files_ != nullptr);
+    start_thread("disk-elsewhere", [way_back = way_back_, files = files_, work = std::move(work),
+                                    done = std::move(done)] {
+      work(*files, open_existing_files);
+      const std::lock_guard lock(way_back->mutex);
+      if (way_back->host != nullptr) way_back->host->deliver(way_back->host->completions_, done);
+    }).detach();
+  }
   Nanos disk_overdue(DiskLane lane) override { return disk_watch_.overdue(lane); }
 
   void run(Actor& actor) override {
@@ -160,6 +170,13 @@ class AsioHost final : public PosixHost {
   void post(Task task) override { deliver(posted_, std::move(task)); }
 
  private:
+  // For threads that may outlive this.
+  struct WayBack {
+    explicit WayBack(AsioHost* to) : host(to) {}
+    std::mutex mutex;
+    AsioHost* host;
+  };
+
   TickLoop& ticks() {
     MYELIN_CHECK(ticks_.has_value());
     return *ticks_;
@@ -289,6 +306,8 @@ class AsioHost final : public PosixHost {
       aside_jobs_->stop();
     }
     disk_threads_.clear();
+    const std::lock_guard lock(way_back_->mutex);
+    way_back_->host = nullptr;
     completions_.take();
     stopping_ = false;
     io_.restart();
@@ -314,12 +333,13 @@ class AsioHost final : public PosixHost {
   Mailbox<Task> completions_;
   Mailbox<Task> posted_;
   DiskWatch disk_watch_;
+  const std::shared_ptr<WayBack> way_back_ = std::make_shared<WayBack>(this);
   std::atomic<std::size_t> disk_jobs_ = 0;  // waiting or under way
   std::atomic<std::uint64_t> streamed_bytes_ = 0;
 
   // Last, so that the threads end before anything that they use.
   std::shared_ptr<void> data_lock_;
-  std::unique_ptr<Files> files_;
+  std::shared_ptr<Files> files_;
   std::optional<TickLoop> ticks_;
   std::optional<ComputePool> jobs_;
   std::optional<ComputePool> aside_jobs_;

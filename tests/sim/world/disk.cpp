@@ -73,6 +73,8 @@ void Disk::append(const std::string& path, ByteView bytes) {
   File& file = files_[path];
   file.created = std::min(file.created, timeline_->now());
   myelin::append(file.bytes, bytes);
+  if (garbles && !bytes.empty())
+    file.bytes[file.bytes.size() - 1 - timeline_->random().below(bytes.size())] ^= 1U;
   check_alive();
   if (full) throw DiskError(path + ": No space left on device");
 }
@@ -116,6 +118,8 @@ void Disk::rename(const std::string& from, const std::string& to) {
 
 void Disk::remove(const std::string& path) {
   if (interrupted_now(path)) throw Interrupted{};
+  if (before_removal && files_.contains(path) && !is_temporary(path))
+    before_removal(path, files_[path].bytes);
   const Nanos now = timeline_->now();
   std::erase_if(removed_, [&](const auto& old) { return now - old.second.time > kRemovalBecomesDurable; });
   auto gone = files_.extract(path);

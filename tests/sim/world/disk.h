@@ -32,12 +32,17 @@ class Disk final : public Files {
   bool full = false;
   // While syncs fail, what they cover stays readable but never reaches the disk, whatever follows.
   bool syncs_fail = false;
+  // An append then changes a bit, and does not say so.
+  bool garbles = false;
+  // It is told of each file that is about to be removed, but for temporary ones.
+  std::function<void(const std::string& path, ByteView content)> before_removal;
   // Reads of these throw. One that is replaced leaves the set, and one that is renamed takes its place along.
   std::set<std::string> unreadable;
 
   // Lets so many more changes within `folder` through. The next is left half done, and it and all later calls
   // throw Interrupted. A negative number ends that.
   void interrupt_after(int changes, std::string folder = {});
+  bool interrupted() const { return interrupted_; }
   // Loses, tears or garbles what is not synced, and brings back files that were removed lately.
   void lose_power();
   // Only what is sure to survive that.

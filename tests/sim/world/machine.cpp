@@ -219,6 +219,28 @@ void Machine::disk(DiskLane lane, std::function<void(Files&)> work, std::functio
   if (jobs.size() == 1) start_disk(jobs);
 }
 
+// The job runs at one instant, unless a strike on either disk ends the process in the middle of it.
+void Machine::disk_elsewhere(std::function<void(Files&, const OpenFolder&)> work,
+                             std::function<void()> done) {
+  if (!running_) return;
+  const bool hangs = share && share->hangs;
+  later(hangs ? 100 * kMillisecond : 4 * sync_time(), [this, work = std::move(work), done = std::move(done)] {
+    if (share && share->hangs) return disk_elsewhere(work, done);
+    try {
+      work(disk_, [&](const std::string& path) {
+        if (!share || share->away) throw DiskError(path + ": No such file or directory");
+        return std::shared_ptr<Files>(share, &share->disk);
+      });
+    } catch (const Disk::Interrupted&) {
+      switch_to(nullptr);
+      if (disk_.interrupted()) return std::exchange(strike_, nullptr)();
+      share->disk.interrupt_after(-1);
+      return share->strike(*this);
+    }
+    later(sync_time(), [this, done] { take({.done = done}); });
+  });
+}
+
 bool Machine::run_disk_job(DiskJob& job) {
   try {
     std::exchange(job.work, nullptr)(disk_);

@@ -8,6 +8,7 @@
 #include "platform/host.h"
 #include "sim/world/clock.h"
 #include "sim/world/disk.h"
+#include "sim/world/share.h"
 #include "sim/world/tick_loop.h"
 
 namespace myelin::sim {
@@ -40,6 +41,7 @@ class Machine final : public Host {
   Speed speed;
   std::int64_t memory = 0;                  // as Host::memory_limit has it
   std::size_t most_small_bytes = SIZE_MAX;  // see Host::small_bytes
+  std::shared_ptr<Share> share;
   Clock& clock() { return clock_; }
   Disk& files() { return disk_; }  // assign to it to swap the disk
 
@@ -90,6 +92,8 @@ class Machine final : public Host {
   std::shared_ptr<TickHost> tick_host() override { return {std::shared_ptr<void>(), &ticks_}; }
   void compute(std::int64_t rank, std::function<void(Parallel&)> work, std::function<void()> done) override;
   void disk(DiskLane lane, std::function<void(Files&)> work, std::function<void()> done) override;
+  void disk_elsewhere(std::function<void(Files&, const OpenFolder&)> work,
+                      std::function<void()> done) override;
 
  private:
   friend class Network;

@@ -1,0 +1,45 @@
+# Room on the disks: a forecast, spares that stay empty, and an archive
+
+## The problem
+
+The full `lab` keeps 82 MB a second, or 7 TB a day, and nothing could be trimmed. On eight disks of 157 MB a run of 24 hours started without a word.
+All six holders were full after 33 s, and both empty spares a second later, since a substitute copies its module's whole past.
+
+## Spares
+
+| option | verdict |
+|---|---|
+| A node copies old chunks only while a share of its disk stays free | No. It would also refuse the copy that a dead disk makes necessary, and on a disk that is 90% full of other things it would refuse all repair |
+| The substitute counts the past as done | No. It would then pass for complete, the full holder would leave the placement, and nobody would notice its death |
+| The leader names the tick before which the past is on two other holders, one of them full | Chosen. The substitute reports the skipped stretch as its gap, so every count stays true, and it copies as soon as that tick falls |
+
+My first version only paused the copying. A gap was everything from the first missing chunk to the newest, so a second pair of substitutes could not count on what the first had written, and a resume
+forgot it all. Skipping, and then checking the rest, mends both. The repair of stored runs would have filled the spares after the end, so it has the same rule.
+
+## The archive
+
+**How a node knows what has moved.** A stub in place of each file would let every scan stay local. But writing a stub needs room on a disk that is full, which is just when the archive must help, and stubs die with their
+disks. So nothing is written: whoever lacks a file looks in the archive. An overlay under `Files` would have done that everywhere at once, and was rejected since a hanging archive would then hang the lane that writes chunks and pages,
+and every node would seem to have a copy. Jobs on the archive have threads of their own, which are left behind.
+
+**Who keeps the other copy.** By slot in the placement, two holders that swap could each let go on the other's word. A pledge stored in the archive goes stale when its node loses its disk. A rank by a hash of name and chunk
+needs no agreement: a node lets go only on the word of a higher one, so the highest never does, and each keeps half.
+
+**Ticks that are given up.** A founding sets later chunks aside on the nodes, but cannot reach an archive that is away. So each file is kept under the oldest generation that has all its ticks, and nothing there is ever set aside.
+
+**An empty mount point.** The command makes the run's folder, and nodes only open it. That also catches a path that is not shared.
+
+A wrong guess: I expected no chunk ever to return to a node. After `verify`, a holder asks for what it lacks, and the other gives its newest chunk from memory without looking at the archive. It is let go again within a second.
+
+## Open
+
+- A holder that restarts, or a substitute, has its twin read each old chunk in the archive before it does without. That finds damage, but takes as long as reading the module's past. Saving does not wait for it.
+- Snapshots stay on the nodes if the archive is not replicated, and those of modules that learn always do: a tail may need their pages.
+- If all disks are set back to a backup without a founding, the archive has chunks of the lost future under the same generation. A local `resume` refuses. On a cluster the nodes keep their own chunks, which differ, and `verify` says so, but a node that has none may serve the archive's.
+- The input log stays on its members: 15 kB a second for a silent sensor, and 170 kB for the rover's.
+
+## Next
+
+1. Lost pairs, on the third disk.
+2. `--keep`. The counting is in place: a dropped chunk is like one in a replicated archive, with a rule for a listing. What is missing is recomputing on request. `restoration.cpp` and a fork's snapshot search both read the record from tick 0.
+3. Forks that share. A chunk's salt has the run's id, so a hard link does not read in the fork, and the fork rewrites the input log. Both must change for a time that does not grow with age.
