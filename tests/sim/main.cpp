@@ -167,10 +167,11 @@ void add_options(CLI::App& app, Options& options) {
   };
   seeds->add_option_function<std::string>("--seeds", set_range, "Run FIRST..LAST, both included");
   app.add_option("--jobs", options.jobs, "Threads")->check(CLI::Range(1, 1024));
-  const std::map<std::string, Mode> modes{
-      {"storm", Mode::kStorm},     {"failover", Mode::kFailover}, {"series", Mode::kSeries},
-      {"noise", Mode::kNoise},     {"drift", Mode::kDrift},       {"ruin", Mode::kRuin},
-      {"diverge", Mode::kDiverge}, {"late", Mode::kLate},         {"burst", Mode::kBurst}};
+  const std::map<std::string, Mode> modes{{"storm", Mode::kStorm},     {"failover", Mode::kFailover},
+                                          {"series", Mode::kSeries},   {"noise", Mode::kNoise},
+                                          {"drift", Mode::kDrift},     {"ruin", Mode::kRuin},
+                                          {"diverge", Mode::kDiverge}, {"late", Mode::kLate},
+                                          {"burst", Mode::kBurst},     {"weather", Mode::kWeather}};
   app.add_option_function<Mode>(
          "--mode", [&](Mode mode) { options.mode = mode; }, "By default the seed decides")
       ->transform(CLI::CheckedTransformer(modes));

@@ -28,6 +28,10 @@ constexpr double kWaitsForCores = 2;
 // A node that does not answer counts as so many times slower.
 constexpr double kSilentSlowdown = 1000;
 
+std::array<NodeId, 2> computers(const Placement& placement, ModuleId module) {
+  return {placement.computer(module, 0), placement.computer(module, 1)};
+}
+
 // For a new leader to get the module's state and catch up.
 Nanos time_to_join_in(const Blueprint& run, ModuleId module) {
   constexpr Nanos kForANeuron = 3 * kMicrosecond;
@@ -114,10 +118,10 @@ LeadPlanner::Costs LeadPlanner::measure() {
   for (ModuleId module = 0; module < costs.work.size(); ++module) measure_module(module, costs);
   costs.subsides = smooth(costs.work);
   for (ModuleId module = 0; module < costs.work.size(); ++module) {
-    for (const Holder& holder : std::span(context_.placement.holders[module]).first(2)) {
-      if (!holder.computes) continue;
-      const double load = costs.loads[holder.node] += costs.work[module] * costs.load_of_thread[holder.node];
-      costs.bursts |= load > kOverload * costs.load_of_thread[holder.node] * run.nodes[holder.node].threads &&
+    for (const NodeId node : computers(context_.placement, module)) {
+      if (!context_.placement.find(module, node)->computes) continue;
+      const double load = costs.loads[node] += costs.work[module] * costs.load_of_thread[node];
+      costs.bursts |= load > kOverload * costs.load_of_thread[node] * run.nodes[node].threads &&
                       costs.lateness > kTellingLag;
     }
   }
@@ -185,7 +189,7 @@ Rebalancing LeadPlanner::share_out(const Costs& costs) const {
     entry::Move move{.module = module, .holders = context_.placement.holders[module], .leader = leader};
     if (const Holder* holder = context_.placement.find(module, leader);
         holder == nullptr || !holder->computes) {
-      std::erase(move.holders, Holder{leader});
+      std::erase_if(move.holders, [&](const Holder& storing) { return storing.node == leader; });
       move.holders.push_back({.node = leader, .computes = true, .helps = true});
       memory.take(module, leader);
       helped[leader].push_back(run.model.part_name(module));
@@ -207,7 +211,7 @@ bool LeadPlanner::goes_first(ModuleId module, NodeId node) const {
 // It is the module's second sender until both holders have caught up.
 bool LeadPlanner::is_needed(ModuleId module, NodeId helper) const {
   const auto has_caught_up = [&](NodeId node) { return goes_first(module, node); };
-  return has_caught_up(helper) && !std::ranges::all_of(context_.placement.staying(module), has_caught_up);
+  return has_caught_up(helper) && !std::ranges::all_of(computers(context_.placement, module), has_caught_up);
 }
 
 // A helper's disk counts for saving, so it may have the only second copy of saved ticks.
@@ -227,7 +231,7 @@ NodeId LeadPlanner::leader_after(ModuleId module, NodeId leader, const Costs& co
   const bool on_time = context_.now > late_at_ + kShortestStay;
   const Holder* present = context_.placement.find(module, leader);
   if (present == nullptr || !present->helps) return on_time ? kNoNode : leader;
-  for (const NodeId node : context_.placement.staying(module)) {
+  for (const NodeId node : computers(context_.placement, module)) {
     if (goes_first(module, node) && costs.loads[node] <= (on_time ? 1 : kFullLoad))
       return on_time ? kNoNode : node;
   }

@@ -101,7 +101,7 @@ void InputLog::apply(const entry::Publish& publish) const {
 
 void InputLog::apply(const entry::Note& note) {
   notes_ += note.text + '\n';
-  spdlog::debug("the log notes at tick {}: {}", note.saved, note.text);
+  spdlog::info("the log notes at tick {}: {}", note.saved, note.text);
 }
 
 }  // namespace myelin::sim

@@ -7,6 +7,7 @@
 #include "placement/placement.h"
 #include "sim/cluster/burst_scenario.h"
 #include "sim/cluster/random_model.h"
+#include "sim/cluster/weather_scenario.h"
 #include "sim/cluster/zones.h"
 #include "unit/placement/assumed_costs.h"
 
@@ -124,6 +125,7 @@ Mode usual_mode(std::uint64_t seed) {
 
 Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   if (mode == Mode::kBurst) return burst_scenario(seed);
+  if (mode == Mode::kWeather) return weather_scenario(seed);
   Random random(~seed);
   Scenario scenario;
   Setup setup{.id = random.next() | RunId{1} << 63U, .numerics = kNumericsVersion};

@@ -16,12 +16,13 @@ enum class Mode : std::uint8_t {
   kLate,      // the brain falls minutes behind the clock, which must cost no samples
   kSeries,    // 30 faults as in kFailover, each as soon as the last one is mended or a little later
   kBurst,     // a burst, with a slow machine or a lost one, after which the run must soon be on time
+  kWeather,   // machines lose much of their time for seconds, and few ticks may be late
 };
 
 // Then the model, the network and the clients are like those for which real time is promised.
 constexpr bool is_timed(Mode mode) {
   return mode == Mode::kFailover || mode == Mode::kNoise || mode == Mode::kDrift || mode == Mode::kLate ||
-         mode == Mode::kSeries || mode == Mode::kBurst;
+         mode == Mode::kSeries || mode == Mode::kBurst || mode == Mode::kWeather;
 }
 
 // In Mode::kDrift, the steps that a tick takes at first. A node is then 40% full.

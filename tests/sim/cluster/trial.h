@@ -26,6 +26,7 @@ class Trial {
   void follow_drift();
   void fall_behind();
   void catch_up_after_burst();
+  void ride_out_weather();
   void ruin_every_copy();
   void diverge();
   void diverge_unseen(ModuleId faulty, NodeId faulty_node);

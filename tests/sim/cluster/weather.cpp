@@ -1,0 +1,124 @@
+// Machines turn bad for seconds, as virtual ones do on busy hosts. Simulated time is the same in every run,
+// so the share of late ticks can be a pass mark.
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/cluster/trial.h"
+#include "sim/cluster/weather_scenario.h"
+
+namespace myelin::sim {
+namespace {
+
+constexpr Nanos kWeatherLasts = 30 * kSecond;
+constexpr Nanos kGust = 250 * kMillisecond;
+
+// What a host takes from its guests. Most hosts are seldom busy, and a few are for a third of the time.
+class Climate {
+ public:
+  Climate(Random& random, bool changes)
+      : calm_for_(changes ? random.one_of({400, 400, 60, 60, 20}) * kSecond : kNever) {}
+
+  double next(Random& random) {
+    if (gusts_left_ == 0 && random.chance(static_cast<double>(kGust) / static_cast<double>(calm_for_)))
+      turn_bad(0.1 + 0.5 * random.unit(), random.spread(1, 24) * kSecond);
+    const double aim = gusts_left_ > 0 ? level_ : 0.015;
+    gusts_left_ -= gusts_left_ > 0 ? 1 : 0;
+    stolen_ += (aim - stolen_) * (0.2 + 0.8 * random.unit());
+    return stolen_;
+  }
+  void turn_bad(double level, Nanos time) {
+    level_ = level;
+    gusts_left_ = time / kGust;
+  }
+
+ private:
+  Nanos calm_for_;  // on average
+  std::int64_t gusts_left_ = 0;
+  double level_ = 0;
+  double stolen_ = 0;
+};
+
+// A quarter as much again comes as stalls of the whole machine, which no clock of its own accounts for.
+void blow(World& world, NodeId node, double stolen) {
+  constexpr Nanos kMeanStall = 2 * kMillisecond;
+  world[node].speed.stolen = stolen * (0.75 + 0.5 * world.random().unit());
+  for (Nanos at = 0; at < kGust; at += 2 * kMeanStall) {
+    if (!world.random().chance(stolen / 2)) continue;
+    world.after(at, [&world, node] { world[node].pause(); });
+    world.after(at + world.random().between(0, 2 * kMeanStall - 1), [&world, node] { world[node].resume(); });
+  }
+}
+
+struct Spells {
+  Tick late = 0;
+  Tick longest = 0;
+};
+
+Spells late_spells(const Stopwatch& stopwatch, Tick from, Tick to) {
+  Spells spells;
+  for (Tick tick = from, length = 0; tick < to; ++tick) {
+    length = stopwatch.worst_lateness(tick, tick + 1).first > 0 ? length + 1 : 0;
+    spells = {spells.late + (length > 0 ? 1 : 0), std::max(spells.longest, length)};
+  }
+  return spells;
+}
+
+}  // namespace
+
+void Trial::ride_out_weather() {
+  Random random(cluster_.setup().id);  // the same weather whatever the nodes do
+  const std::string& kind = scenario_.name;
+  Stopwatch stopwatch(cluster_);
+  std::map<std::pair<ModuleId, NodeId>, Nanos> last_steps;
+  std::int64_t copies_begun = 0;
+  std::set<NodeId> busy;
+  cluster_.on_step = [&](const Cluster::Step& step, TickOutput&) {
+    stopwatch.see(step);
+    busy.insert(step.node);
+    const auto [last, is_new] = last_steps.try_emplace({step.module, step.node}, step.finished);
+    copies_begun += is_new || step.finished > std::exchange(last->second, step.finished) + kSecond ? 1 : 0;
+  };
+  add_user<Reader>(std::vector{kLogStream});
+  await_ticks(1000);
+  stopwatch.origin = cluster_.history().start_of(0, cluster_.progress().clock);
+  const Tick from = cluster_.progress().saved;
+  const std::int64_t at_first = copies_begun;
+
+  // The last spare and the first machine are guests of one host.
+  std::vector<Climate> hosts;
+  while (hosts.size() + 1 < cluster_.nodes()) hosts.emplace_back(random, kind == "unsettled");
+  for (NodeId node = 0; node < cluster_.nodes(); ++node)
+    world()[node].speed.step = scenario_.speed.step * random.between(90, 110) / 100;
+  const std::size_t pair = random.below(kPairsInWeather);
+  for (Nanos time = 0; time < kWeatherLasts; time += kGust) {
+    std::vector<double> stolen;
+    for (Climate& host : hosts) {
+      const bool is_hit = kind == "all bad" || (kind == "both twins" && stolen.size() / 2 == pair);
+      if (is_hit && time == 5 * kSecond) host.turn_bad(kind == "all bad" ? 0.25 : 0.5, 15 * kSecond);
+      stolen.push_back(host.next(random));
+    }
+    // A host takes less from a guest that seldom wants to run.
+    for (NodeId node = 0; node < cluster_.nodes(); ++node)
+      blow(world(), node, stolen[node % stolen.size()] / (busy.contains(node) ? 1 : 2));
+    busy.clear();
+    spdlog::info("** {} ms late, stolen {:.2f}", cluster_.progress().lateness_us / 1000,
+                 fmt::join(stolen, " "));
+    world().run_for(kGust);
+  }
+  for (NodeId node = 0; node < cluster_.nodes(); ++node) world()[node].speed = scenario_.speed;
+  const Tick to = cluster_.progress().saved;
+  const std::int64_t moves = copies_begun - at_first;
+  world().network().wires.bulk_per_kilobyte = 0;
+  stop_and_finish();
+  cluster_.on_step = nullptr;
+
+  const Spells spells = late_spells(stopwatch, from, to);
+  const std::string title = fmt::format("{}, {:.0f}% full", kind, 300 * cluster_.setup().plan.work[0]);
+  cluster_.tally().counts[title + ": ticks"] += to - from;
+  cluster_.tally().counts[title + ": late ticks"] += spells.late;
+  cluster_.tally().counts[title + ": copies moved"] += moves;
+  cluster_.tally().times[title + ": longest spell"].push_back(spells.longest * kTickLength);
+  cluster_.tally().times[title + ": worst lateness"].push_back(stopwatch.worst_lateness(from, to).first);
+}
+
+}  // namespace myelin::sim

@@ -1,0 +1,76 @@
+#include "sim/cluster/weather_scenario.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "engine/engine.h"
+#include "model/load.h"
+
+namespace myelin::sim {
+namespace {
+
+constexpr NodeId kSparesInWeather = 5;
+constexpr ModuleId kModulesOnANode = 3;
+constexpr std::array kWeathers{"unsettled", "calm", "unsettled", "both twins", "unsettled", "all bad"};
+
+// Two of a node's modules form a loop of 2 ms, and longer links join all.
+std::string brain_with_short_loops(Random& random) {
+  constexpr ModuleId kModules = kPairsInWeather * kModulesOnANode;
+  std::string text =
+      "sensor = [{name = 'range', to = 'm0', channels = 2, gain = 0.1, deadline = 5, delay = 20}]\n";
+  for (ModuleId source = 0; source < kModules; ++source) {
+    text += fmt::format(
+        "[[module]]\nname = 'm{}'\npopulation = [{{name = 'rest', size = 3000, cell = 'IF_curr_exp'}},\n"
+        "{{name = 'out', size = 4, cell = 'IF_curr_exp', params = {{i_offset = 1.5}}}}]\n",
+        source);
+    for (ModuleId target = 0; target < kModules; ++target) {
+      const bool in_loop = source / kModulesOnANode == target / kModulesOnANode &&
+                           source % kModulesOnANode + target % kModulesOnANode == 1;
+      if (target == source || !(in_loop || random.chance(0.4))) continue;
+      text += fmt::format(
+          "[[projection]]\nfrom = 'm{}.out'\nto = 'm{}.out'\nconnect = {{fixed_outdegree = 1}}\n"
+          "weight = 0.1\ndelay = {}\n",
+          source, target, in_loop ? 2 : random.between(3, 20));
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+Scenario weather_scenario(std::uint64_t seed) {
+  Random random(~seed);
+  const double load = seed / kWeathers.size() % 2 == 0 ? 0.65 : 0.45;
+  Scenario scenario{.name = kWeathers[seed % kWeathers.size()], .model_file = brain_with_short_loops(random)};
+  Setup setup{.id = random.next() | RunId{1} << 63U,
+              .numerics = kNumericsVersion,
+              .model = parse_model(scenario.model_file),
+              .options = {.end = 1'000'000, .sensor_modes = {SensorMode::kLive}, .reserves = true}};
+  while (setup.nodes.size() < 2 * kPairsInWeather + kSparesInWeather) {
+    const auto node = static_cast<NodeId>(setup.nodes.size());
+    setup.nodes.push_back(
+        {.name = fmt::format("n{}", node), .host = fmt::format("h{}", node), .machine = node});
+  }
+  const ModuleId modules = setup.model.part_count();
+  setup.plan = {.work = std::vector(modules, load / kModulesOnANode),
+                .members = {2 * kPairsInWeather, 2 * kPairsInWeather + 1, 2 * kPairsInWeather + 2},
+                .bytes = std::vector(modules, 3e6),
+                .one_way_ms = 1,
+                .departures = 1};
+  for (NodeId first = 0; first < 2 * kPairsInWeather; first += 2)
+    setup.plan.homes.insert(setup.plan.homes.end(), kModulesOnANode, {first, first + 1});
+  scenario.setup = std::make_shared<const Setup>(std::move(setup));
+  // A node's states take about 0.3 s to send, as those of three full regions do.
+  scenario.wires = {.delay = 700 * kMicrosecond,
+                    .jitter = 600 * kMicrosecond,
+                    .bulk_per_kilobyte = 2 * kMillisecond,
+                    .buffer = 4 << 10,
+                    .datagram_loss_chance = 0.001};
+  scenario.speed = {.compute = 2 * kMicrosecond,
+                    .step = static_cast<Nanos>(load * kTickLength / kModulesOnANode),
+                    .compute_threads = 1};
+  return scenario;
+}
+
+}  // namespace myelin::sim
