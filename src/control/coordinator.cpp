@@ -8,6 +8,7 @@
 #include "control/input_log/padding.h"
 #include "control/notes.h"
 #include "control/repair/draining.h"
+#include "control/repair/lodging.h"
 #include "control/repair/losses.h"
 #include "control/repair/member_repair.h"
 #include "control/reports/tally.h"
@@ -373,6 +374,7 @@ void Coordinator::review() {
   if (entry::Place homes = rehome_from_draining(context_, detector_); !homes.moves.empty())
     return decide(homes);
   Rebalancing rebalancing = controller_->review();
+  if (rebalancing.place.moves.empty()) rebalancing.place = call_third_disks(context_, detector_);
   if (rebalancing.place.moves.empty()) rebalancing.place = random_moves_.review();
   membership_.hold_back(rebalancing.place);
   for (std::string& reason : rebalancing.reasons) note({ledger_.progress().saved, std::move(reason)});

@@ -86,27 +86,30 @@ class BlockSaving {
     return std::ranges::any_of(holders, [&](const Holder& holder) {
       const CopyStatus* status = detector_.status(module, holder.node);
       return status != nullptr && status->live && status->base <= save_.from &&
-             !detector_.overdue(holder.node) && std::ranges::count(synced_, holder.node) == 0;
+             !detector_.overdue(holder.node) && std::ranges::count(compared_, holder.node) == 0;
     });
   }
 
   bool add_unpaired(ModuleId module) {
     copies_.clear();
+    compared_.clear();
     synced_.clear();
     for (const Holder& holder : context_.placement.holders[module]) {
       // The last report of a node that has fallen silent may be of a disk that is gone.
       const bool counts = detector_.up(holder.node) && holder.visit != Visit::kParts;
       const msg::CopyReport* copy = counts ? detector_.copy(module, holder.node) : nullptr;
-      const BlockSummary* block = copy != nullptr ? find_block(*copy, save_.from, save_.to) : nullptr;
-      if (block == nullptr) {
+      const BlockSummary* block = copy != nullptr ? find_computed(*copy, save_.from, save_.to) : nullptr;
+      if (block != nullptr && copy->status.durable >= save_.to) {
+        synced_.push_back(holder.node);
+      } else {
         save_.absent.push_back({module, holder.node});
-        continue;
       }
+      if (block == nullptr) continue;
       copies_.push_back(block);
-      synced_.push_back(holder.node);
+      compared_.push_back(holder.node);
       if (block->digest == copies_.front()->digest) continue;
       refusal_ = entry::Fail{fmt::format("the copies of module {} on {} and {} differ in ticks {} to {}",
-                                         run_.model.part_name(module), run_.nodes[synced_[0]].name,
+                                         run_.model.part_name(module), run_.nodes[compared_[0]].name,
                                          run_.nodes[holder.node].name, save_.from, save_.to - 1)};
       return false;
     }
@@ -124,7 +127,8 @@ class BlockSaving {
   BlockTally tally_;
   std::vector<bool> paired_;  // by module
   std::vector<const BlockSummary*> copies_;
-  std::vector<NodeId> synced_;  // their nodes
+  std::vector<NodeId> compared_;  // their nodes
+  std::vector<NodeId> synced_;    // of those
 };
 
 Entry save_block(const RunContext& context, const FailureDetector& detector, OverrunTracer& tracer, Tick from,

@@ -17,6 +17,9 @@ constexpr std::size_t kLargeBufferBytes = 4 << 20;
 constexpr Tick kUsualSavingLag = 4 * kBlockTicks;
 // For the time-out, and for a substitute to build its module and catch up.
 constexpr Nanos kYouth = 3 * kSecond;
+// For a home that was paused or has restarted to get its module back, and a past that is worth that wait.
+constexpr Nanos kTimeForHome = 10 * kSecond;
+constexpr Tick kLongPast = 8 * kChunkTicks;
 
 }  // namespace
 
@@ -27,8 +30,13 @@ Copy::Copy(RunContext& context, ModuleLog& log, TickPort& port, ModuleId module,
       module_(module),
       chunk_store_(context, module, tail().start()),
       pages_(context, module, std::move(pages)),
-      shipper_(context),
-      young_until_(context.running() && context.run->options.paced ? context.now + kYouth : INT64_MIN) {}
+      shipper_(context) {
+  begin_youth();
+}
+
+void Copy::begin_youth() {
+  joined_at_ = context_.running() && context_.run->options.paced ? context_.now : INT64_MIN;
+}
 
 Visit Copy::visit() const {
   const Holder* holder = context_.placement.find(module_, context_.self);
@@ -38,7 +46,7 @@ Visit Copy::visit() const {
 // A fresh checkpoint is of no use to saving until the mark has passed it, which the others must do alone.
 bool Copy::is_lean() const {
   constexpr Nanos kStall = kSecond;
-  return visit() == Visit::kCalled && !learns_ && context_.running() &&
+  return (visit() == Visit::kCalled || is_third_disk()) && !learns_ && context_.running() &&
          context_.now < confirmation_.rhythm().last_move() + kStall;
 }
 
@@ -52,13 +60,22 @@ CopyFacts::Tail Copy::tail_state() const {
   return state_of_tail(context_, tail());
 }
 
-bool Copy::young() const { return context_.running() && context_.now < young_until_; }
+bool Copy::young() const { return context_.running() && context_.now < joined_at_ + kYouth; }
+
+bool Copy::awaits_home() const {
+  const auto may_return = [&](NodeId home) {
+    return home != context_.self && context_.placement.find(module_, home) != nullptr;
+  };
+  return context_.now < joined_at_ + kTimeForHome &&
+         chunk_store_.checked() + kLongPast < chunk_store_.archived() && context_.progress.draining.empty() &&
+         std::ranges::all_of(context_.placement.homes(context_.run->plan, module_), may_return);
+}
 
 // They come from the same twin over the same wire, and saving waits only for the tail.
 bool Copy::old_chunks_wait() const {
   if (!context_.running()) return false;
   const bool level = computation_ && computation_->live() && !late_ && !saving_lags_;
-  return (young() && !level) || stands_in() ||
+  return (young() && !level) || stands_in() || awaits_home() ||
          (fetcher_.has_source() && tail().end() + kLongestReach < context_.progress.saved);
 }
 
@@ -76,6 +93,7 @@ CopyFacts Copy::facts() const {
                   .late = late_,
                   .blocks_first = young() && !learns_ &&
                                   (saving_lags_ || (role() == HolderRole::kExtra && !holder->computes)),
+                  .in_reserve = is_third_disk(),
                   .skips_past = skips_past_,
                   .lean = is_lean(),
                   .parts = visit() == Visit::kParts};
@@ -182,6 +200,7 @@ bool Copy::may_grow() const {
 void Copy::poll(Tick paced_limit, bool memory_is_short) {
   memory_is_short_ = memory_is_short;
   released_at_ = held() ? std::nullopt : std::optional(released_at_.value_or(context_.progress.saved));
+  if (std::exchange(was_guest_, visit() != Visit::kNone) && keeps_record()) begin_youth();
   start_or_stop_runner();
   if (held()) lists_.poll(tail_state() == CopyFacts::Tail::kReachesSaved);
   confirmation_.poll();
@@ -205,8 +224,10 @@ void Copy::start_or_stop_runner() {
   const RunnerAction action = next_runner_action(facts());
   if (action == RunnerAction::kStop) {
     computation_.reset();
+    arrival_.reset();
     lists_.forgo();
   } else if (action == RunnerAction::kStart) {
+    if (!arrival_ && context_.running()) arrival_.emplace(context_.now);
     if (auto lists = lists_.take())
       computation_.emplace(context_, log_, pages_, port_, module_, std::move(lists), may_grow());
   }
@@ -221,6 +242,8 @@ void Copy::watch_pace(Tick paced_limit) {
   if (!computation_ || !context_.run->options.paced) return;
   const Tick to_spare = computation_->tick() + kBlockTicks - paced_limit;
   late_ = to_spare < 0;
+  if (arrival_ && to_spare >= kBlockTicks - context_.run->options.lead / kTickLength)
+    std::exchange(arrival_, std::nullopt)->tell(context_, module_, computation_->tick());
   if (late_ && context_.running() && !learns_) skips_past_ = worth_skipping();
   if (context_.running() && !late_) context_.wake_at(context_.now + (to_spare + 1) * kTickLength);
 }
@@ -317,6 +340,7 @@ void Copy::receive(NodeId from, msg::Shipment& shipment) {
   confirmation_.expect(shipment.confirmed);
   const CopyState state = state_of(facts());
   if (!pieces_.complete(from, shipment) || !takes_shipments(state)) return;
+  if (arrival_) arrival_->count(shipment);
   const Tick start = shipment.blocks.front()->from;
   if (shipment.afresh && (tail().end() < start || state == CopyState::kStranded)) {
     // The old tail may hold the only other copy of a chunk.
@@ -357,8 +381,11 @@ msg::CopyReport Copy::report(std::size_t most_blocks) const {
                           .tick_events = computation_ ? computation_->tick_events() : 0,
                           .follows = computation_ && computation_->follows()}};
   if (log_.error().empty() && !confirmation_.wrong() && files_lacking() == 0) {
-    report.blocks =
-        summarize_unsaved(context_, tail(), report.status.durable, confirmation_.rhythm(), most_blocks);
+    // Two other disks may save a block before this one has it, and its digest is still to be compared.
+    const bool has_others =
+        computation_ && std::ranges::any_of(context_.placement.extras(module_), &Holder::is_guest);
+    report.blocks = summarize_unsaved(context_, tail(), has_others ? tail().reach() : report.status.durable,
+                                      confirmation_.rhythm(), most_blocks);
   }
   return report;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/arrival.h"
 #include "node/computation.h"
 #include "node/confirmation.h"
 #include "node/lead_handover.h"
@@ -38,6 +39,7 @@ class Copy {
   bool stands_in() const {
     return role() == HolderRole::kExtra && context_.placement.reserve(module_) == context_.self;
   }
+  bool is_third_disk() const { return stands_in() && visit() == Visit::kStores; }
   // It is no longer a holder, and has nothing that anyone could need.
   bool spent() const;
   bool settled() const;
@@ -82,7 +84,9 @@ class Copy {
   // Until its base is whole, it counts the pages of the checkpoint that is to be.
   std::uint32_t files_lacking() const;
   CopyFacts::Tail tail_state() const;
+  void begin_youth();
   bool young() const;
+  bool awaits_home() const;
   bool old_chunks_wait() const;
   CopyFacts facts() const;
 
@@ -108,12 +112,14 @@ class Copy {
   std::optional<Computation> computation_;
   Confirmation confirmation_{context_, log_, module_};
   TailFetcher fetcher_{context_, module_};
-  const Nanos young_until_;
+  std::optional<Arrival> arrival_;
+  Nanos joined_at_ = INT64_MIN;  // a paced run, as it went
   Nanos given_checkpoint_at_ = INT64_MIN;
   Tick kept_ = 0;  // as in msg::Source
   Nanos chunk_due_since_ = kNever;
   // At the last poll.
   bool memory_is_short_ = false;
+  bool was_guest_ = false;
   bool snapshots_piled_up_ = false;
   std::optional<Tick> released_at_;  // the saved mark when it ceased to be a holder
   bool late_ = false;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "control/repair/lodging.h"
 #include "store/inherited_blocks.h"
 #include "store/layout.h"
 #include "store/node_files.h"
@@ -166,7 +167,8 @@ void Participant::follow_placement() {
   }
   reserved_.clear();
   for (const auto& [module, node] : context_.placement.reserves) {
-    if (node == context_.self) reserved_.push_back(module);
+    // That of a light module is a guest, for as long as it is needed.
+    if (node == context_.self && !is_light(*context_.run, module)) reserved_.push_back(module);
   }
 }
 
@@ -302,7 +304,8 @@ Tick Participant::synced() const {
   Tick least = kMaxTick;
   for (const auto& [module, copy] : copies_) {
     const Tick durable = log_.durable(module);
-    const bool needed = stays(copy.role()) || copy.stands_in() || copy.visit() == Visit::kCalled;
+    const bool needed = stays(copy.role()) || (copy.stands_in() && copy.visit() == Visit::kNone) ||
+                        copy.visit() == Visit::kCalled;
     if (needed && durable >= context_.progress.saved) least = std::min(least, durable);
   }
   if (context_.run->options.lockstep) least = std::min(least, context_.progress.savable());

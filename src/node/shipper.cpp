@@ -148,10 +148,8 @@ void Shipper::send(NodeId to, Asker& asker, msg::Shipment shipment, const Tail& 
   asker.sent_until = std::min(shipment.blocks.back()->to(), tail.end());
   asker.sent_blocks_at = context_.now;
   if (std::ranges::any_of(shipment.blocks, is_spilled)) return send_from_disk(to, asker, std::move(shipment));
-  std::size_t bytes = 0;
-  for (const BlockPtr& block : shipment.blocks) bytes += block->bytes();
-  for (const CheckpointPtr& checkpoint : shipment.checkpoints) bytes += checkpoint->state.size();
-  if (bytes <= (shipment.blocks.size() > kFewBlocks ? kMostEncodedOfALongTail : kMostEncodedBetweenTicks))
+  if (bytes_in(shipment) <=
+      (shipment.blocks.size() > kFewBlocks ? kMostEncodedOfALongTail : kMostEncodedBetweenTicks))
     return context_.send(to, std::move(shipment), asker.channel());
 
   asker.encoding = true;

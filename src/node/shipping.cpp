@@ -44,6 +44,13 @@ std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& f
   return shipment;
 }
 
+std::size_t bytes_in(const msg::Shipment& shipment) {
+  std::size_t bytes = 0;
+  for (const BlockPtr& block : shipment.blocks) bytes += block->bytes();
+  for (const CheckpointPtr& checkpoint : shipment.checkpoints) bytes += checkpoint->state.size();
+  return bytes;
+}
+
 // One that fills a shipment is always its last.
 bool ends_with_large_checkpoint(const msg::Shipment& shipment, std::size_t full) {
   return !shipment.checkpoints.empty() &&

@@ -21,6 +21,8 @@ inline constexpr std::size_t kSmallShipment = 128 << 10;
 std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& fetch, Tick saved,
                                            Tick confirmed, std::size_t full = kFullShipment);
 
+std::size_t bytes_in(const msg::Shipment& shipment);
+
 // Too large for one message.
 bool ends_with_large_checkpoint(const msg::Shipment& shipment, std::size_t full = kFullShipment);
 // Takes all but the end of the state out of that checkpoint, and returns it as it was.

@@ -6,6 +6,7 @@ namespace myelin {
 namespace {
 
 constexpr Nanos kFetchAgain = 100 * kMillisecond;
+constexpr Nanos kOverdueBlock = 3 * kBlockTicks / 2 * kTickLength;
 
 Tick checkpoints_after(const Tail& tail, WantedCheckpoints wanted) {
   if (wanted == WantedCheckpoints::kNone) return kMaxTick;
@@ -28,10 +29,35 @@ void TailFetcher::fetch_from(NodeId source) {
   if (std::exchange(source_, source) != source) due_ = 0;
 }
 
+// The leader would name another source only after 100 ms, and this may be the second disk meanwhile.
+void TailFetcher::ask_others(const Tail& tail, const CopyFacts& copy) {
+  const std::vector<Holder>& holders = context_.placement.holders[module_];
+  if (!context_.run->options.paced || !context_.running() ||
+      std::ranges::none_of(holders, &Holder::is_guest) ||
+      tail.end() + kLongestReach < context_.progress.saved || tail.end() < tail.base() ||
+      !context_.reached(others_due_))
+    return;
+  others_due_ = context_.now + kFetchAgain;
+  for (const Holder& holder : holders) {
+    if (!holder.computes || holder.node == source_) continue;
+    context_.send(holder.node,
+                  msg::Fetch{.module = module_,
+                             .from = tail.end(),
+                             .checkpoint = kMaxTick,
+                             .only_if_ahead = true,
+                             .in_reserve = copy.in_reserve},
+                  Channel::kBulk);
+  }
+}
+
 void TailFetcher::poll(const Tail& tail, const CopyFacts& copy) {
   const FetchAction action = next_fetch(copy);
   if (action == FetchAction::kNone) return;
-  if (std::exchange(reach_, tail.reach()) != tail.reach()) due_ = 0;
+  if (std::exchange(reach_, tail.reach()) != tail.reach()) {
+    due_ = 0;
+    others_due_ = context_.now + kOverdueBlock;
+  }
+  if (action == FetchAction::kNextBlocks && !copy.computes) ask_others(tail, copy);
   if (!std::exchange(skips_, copy.skips_past.has_value()) && skips_) due_ = 0;
   if (!has_source() || !context_.reached(due_)) return;
   context_.wake_at(due_ = context_.now + kFetchAgain);

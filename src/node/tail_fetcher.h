@@ -19,10 +19,13 @@ class TailFetcher {
   void poll(const Tail& tail, const CopyFacts& copy);
 
  private:
+  void ask_others(const Tail& tail, const CopyFacts& copy);
+
   RunContext& context_;
   const ModuleId module_;
   NodeId source_ = kNoNode;
   Nanos due_ = 0;
+  Nanos others_due_ = kNever;
   Tick reach_ = -1;  // of the tail, when it last had something to ask
   bool skips_ = false;
 };

@@ -9,6 +9,11 @@ namespace {
 
 Holder storing_guest(NodeId node) { return {.node = node, .visit = Visit::kStores}; }
 
+void put(std::vector<Holder>& holders, const Holder& guest) {
+  const auto own = std::ranges::find(holders, guest.node, &Holder::node);
+  (own != holders.end() ? *own : holders.emplace_back()) = guest;
+}
+
 }  // namespace
 
 bool can_lodge(const RunContext& context, ModuleId module, std::size_t slot) {
@@ -46,9 +51,29 @@ void lodge(std::vector<Holder>& holders, std::size_t slot, NodeId node) {
   Holder& keeper = holders[slot];
   keeper.computes = keeper.node == node || keeper.node == present;
   if (keeper.node == node) return;
-  const auto own = std::ranges::find(holders, node, &Holder::node);
-  (own != holders.end() ? *own : holders.emplace_back()) = {
-      .node = node, .computes = true, .visit = Visit::kCalled, .slot = static_cast<std::uint8_t>(slot)};
+  put(holders,
+      {.node = node, .computes = true, .visit = Visit::kCalled, .slot = static_cast<std::uint8_t>(slot)});
+}
+
+NodeId third_disk(const RunContext& context, ModuleId module) {
+  const std::vector<Holder>& holders = context.placement.holders[module];
+  const bool has_one = computer(holders, 0) != holders[0].node || computer(holders, 1) != holders[1].node;
+  return context.running() && !has_one && is_light(*context.run, module) ? context.placement.reserve(module)
+                                                                         : kNoNode;
+}
+
+entry::Place call_third_disks(const RunContext& context, const FailureDetector& detector) {
+  entry::Place place;
+  for (const auto& [module, node] : context.placement.reserves) {
+    const Holder* holder = context.placement.find(module, node);
+    if ((holder != nullptr && holder->visit != Visit::kParts) || third_disk(context, module) != node ||
+        !detector.sound(node) || context.progress.is_draining(node))
+      continue;
+    std::vector<Holder> holders = context.placement.holders[module];
+    put(holders, storing_guest(node));
+    place.moves.push_back({module, std::move(holders)});
+  }
+  return place;
 }
 
 Tick kept_until(const RunContext& context, const FailureDetector& detector, ModuleId module) {
@@ -72,8 +97,9 @@ GuestReview::GuestReview(const RunContext& context, const FailureDetector& detec
   for (const std::size_t slot : {0, 1}) review(slot);
   const bool keepers_store = stores_in_time(others[0]) && stores_in_time(others[1]);
   for (Holder& guest : guests_) {
+    const bool is_needed = !keepers_store || guest.node == third_disk(context, module);
     // Saves and placements are decided one at a time, so it has vouched for no later tick.
-    if (guest.visit == Visit::kStores && (keepers_store || !detector.trouble(guest.node).empty()))
+    if (guest.visit == Visit::kStores && (!is_needed || !detector.trouble(guest.node).empty()))
       guest = {.node = guest.node, .visit = Visit::kParts, .parted_at = context.progress.saved};
   }
 }

@@ -15,6 +15,11 @@ bool can_lodge_on(const RunContext& context, const FailureDetector& detector, st
 // Begins a move to that node, which may be the keeper. Naming the node that computes the copy calls one off.
 void lodge(std::vector<Holder>& holders, std::size_t slot, NodeId node);
 
+// The module's reserve, if it is to be a guest that only stores, so that saving waits for no one machine. A
+// guest that computes does that as well. Otherwise kNoNode.
+NodeId third_disk(const RunContext& context, ModuleId module);
+entry::Place call_third_disks(const RunContext& context, const FailureDetector& detector);
+
 // Both keepers have every chunk before this tick, and no one failure takes them both.
 Tick kept_until(const RunContext& context, const FailureDetector& detector, ModuleId module);
 

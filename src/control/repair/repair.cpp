@@ -46,7 +46,7 @@ class PlacementRepair {
         context_.progress.saved == run_.options.first_tick ||
         std::ranges::any_of(nodes_, [&](NodeId node) { return detector_.has_saved_state(module, node); });
     if (!has_source) return context_.placement.holders[module];
-    std::erase_if(nodes_, [&](NodeId node) { return visit_of(node) == Visit::kParts; });
+    std::erase_if(nodes_, [&](NodeId node) { return visit_of(node) != Visit::kNone && !visits(node); });
 
     // The standby has the state already, so it computes.
     if (run_.options.copies == 1 && failed(nodes_[0]) && detector_.healthy(nodes_[1]) &&
@@ -124,7 +124,12 @@ class PlacementRepair {
     const Holder* holder = context_.placement.find(module_, node);
     return holder != nullptr ? holder->visit : Visit::kNone;
   }
-  bool visits(NodeId node) const { return visit_of(node) != Visit::kNone && visit_of(node) != Visit::kParts; }
+  // As a guest that saving can count on. The blocks of a third disk only trickle.
+  bool visits(NodeId node) const {
+    const Visit visit = visit_of(node);
+    return visit == Visit::kCalled || visit == Visit::kRelieved ||
+           (visit == Visit::kStores && node != context_.placement.reserve(module_));
+  }
   bool is_away(std::size_t slot) const {
     const std::vector<Holder>& holders = context_.placement.holders[module_];
     return !holders[slot].computes && bound_for(holders, slot) != holders[slot].node;
@@ -295,7 +300,7 @@ class PlacementRepair {
     for (const Holder& holder : holders) {
       // A third holder that is being drained needs an heir as much as one that has failed.
       const bool leaves = &holder > &holders[1] && context_.progress.is_draining(holder.node);
-      if (detector_.can_store(holder.node) && !leaves && holder.visit != Visit::kParts)
+      if (detector_.can_store(holder.node) && !leaves && (!holder.is_guest() || holder.computes))
         storing.push_back(holder.node);
     }
     if (run_.domains.spread(storing) || !run_.domains.on_two_machines(storing)) return;
@@ -394,6 +399,11 @@ NodeId best_source(const RunContext& context, const FailureDetector& detector, M
     } else if (!is_late(1 - slot) && destination(context, detector, module, slot) == node) {
       leaving = holders[slot].node;
     }
+  }
+  if (const Holder* own = context.placement.find(module, node);
+      own != nullptr && own->visit == Visit::kStores) {
+    const NodeId source = context.placement.computer(module, module % context.run->options.copies);
+    if (detector.lag(module, source) <= kBlockTicks) leaving = source;
   }
   std::tuple<bool, bool, bool, bool, bool, bool, Tick, Tick> best_merit;
   for (const Holder& holder : context.placement.holders[module]) {

@@ -67,8 +67,9 @@ entry::Place choose_reserves(const RunContext& context, const FailureDetector& d
     const Homes staying = placement.staying(module);
     const auto shares_machine = [&](NodeId holder) { return domains.same_machine(holder, node); };
     // A stand-in does not fetch the record. A home that comes back needs it, and so does a second zone.
+    const Holder* holder = placement.find(module, node);
     const bool needs_record = std::ranges::count(placement.homes(context.run->plan, module), node) > 0 ||
-                              (!domains.spread(staying) && placement.find(module, node) != nullptr);
+                              (!domains.spread(staying) && holder != nullptr && !holder->is_guest());
     return node != kNoNode && detector.trouble(node).empty() && !context.progress.is_draining(node) &&
            std::ranges::none_of(staying, shares_machine) && !needs_record;
   };

@@ -35,6 +35,10 @@ Timing first_timing(ModuleId module, std::span<const BlockSummary* const> copies
 }  // namespace
 
 const BlockSummary* find_block(const msg::CopyReport& copy, Tick from, Tick to) {
+  return copy.status.durable >= to ? find_computed(copy, from, to) : nullptr;
+}
+
+const BlockSummary* find_computed(const msg::CopyReport& copy, Tick from, Tick to) {
   const auto found = std::ranges::lower_bound(copy.blocks, from, {}, &BlockSummary::from);
   const bool has = found != copy.blocks.end() && found->from == from && found->to == to;
   return has && copy.status.base <= from ? &*found : nullptr;

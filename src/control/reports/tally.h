@@ -7,6 +7,8 @@ namespace myelin {
 
 // Null unless its holder can rebuild exactly those ticks from its disk.
 const BlockSummary* find_block(const msg::CopyReport& copy, Tick from, Tick to);
+// The same, synced or not.
+const BlockSummary* find_computed(const msg::CopyReport& copy, Tick from, Tick to);
 
 // Adds a module, each tick from whichever of its copies finished that first. Their digests must be equal.
 void add_module(const RunOptions& options, ModuleId module, std::span<const BlockSummary* const> copies,

@@ -53,6 +53,7 @@ class WatchedNode final : public Actor, private Host {
   void send(Peer to, Channel channel, Bytes message) override {
     if (const auto bulletin = open_if<msg::Bulletin>(message); bulletin && bulletin->leader == id_) {
       cluster_.history().see_clock(bulletin->reading, cluster_.world().now());
+      cluster_.see_placement(bulletin->placement);
       cluster_.leader_ = id_;
       heard_ = true;
     }

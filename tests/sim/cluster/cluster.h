@@ -49,6 +49,7 @@ class Cluster {
   NodeId leader() const { return leader_; }
   // The newest that any node has shown.
   const Progress& progress() const { return progress_; }
+  const Placement& placement() const { return placement_; }
 
   struct Mark {
     Tick saved = 0;
@@ -72,6 +73,8 @@ class Cluster {
   NodeId emptied = kNoNode;        // the last to get an empty disk
   std::function<void()> on_saved;  // after the saved mark has moved
   std::function<void(NodeId)> on_checkpoint;
+  // After a guest has taken a step, with the module's holders before and since.
+  std::function<void(std::vector<NodeId>)> on_move;
   struct Step {
     NodeId node = 0;
     ModuleId module = 0;
@@ -84,6 +87,7 @@ class Cluster {
   friend class WatchedNode;
   bool every_node(bool settled);
   void see_progress(const Progress& progress);
+  void see_placement(const msg::PlacementChanges& changes);  // in moves.cpp
 
   static inline thread_local Cluster* current_ = nullptr;
 
@@ -93,6 +97,7 @@ class Cluster {
   History history_;
   Misdelivery misdelivery_;
   Progress progress_;
+  Placement placement_ = initial_placement(setup());
   std::map<Nanos, Mark> marks_{{0, {progress_.saved}}};
   NodeId leader_;
   std::vector<bool> gone_;

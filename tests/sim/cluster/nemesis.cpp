@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sim/cluster/audit.h"
+
 namespace myelin::sim {
 
 Nemesis::Nemesis(Cluster& cluster, Operator& person, const std::vector<std::unique_ptr<User>>& users)
@@ -39,6 +41,9 @@ Nemesis::Nemesis(Cluster& cluster, Operator& person, const std::vector<std::uniq
   }
   if (cluster.scenario().has_zones)
     faults_.insert(faults_.end(), {&Nemesis::crash_zone, &Nemesis::isolate_zone});
+  if (cluster.setup().options.random_moves > 0)
+    faults_.insert(faults_.end(),
+                   {&Nemesis::ambush_moves, &Nemesis::ambush_moves, &Nemesis::crash_both_keepers});
 }
 
 void Nemesis::storm(Nanos duration, bool loses_data) {
@@ -46,6 +51,7 @@ void Nemesis::storm(Nanos duration, bool loses_data) {
   Nanos loss = loses_data ? world_.now() + random_.between(0, duration - 1) : kNever;
   take_snapshot();
   if (random_.chance(0.3)) crash_mid_checkpoint();
+  if (cluster_.setup().options.random_moves > 0 && random_.chance(0.5)) ambush_moves();
   while (world_.now() < end) {
     if (world_.now() >= loss) {
       if (operator_.has_seen_redundancy()) lose_data();
@@ -58,6 +64,9 @@ void Nemesis::storm(Nanos duration, bool loses_data) {
         random_.chance(0.2) ? random_.between(0, 5 * kMillisecond) : random_.between(0, 2 * mean_gap_);
     world_.run_for(std::min({gap, end - world_.now(), loss - world_.now()}));
   }
+  // Guests drop blocks that they have not put into chunks.
+  if (cluster_.setup().options.random_moves > 0 && cluster_.degraded == kNoNode)
+    Audit(cluster_).check_record(cluster_.history().saved());
 }
 
 void Nemesis::heal() {

@@ -38,6 +38,10 @@ class Nemesis {
   void upset_client();
   void flood();
 
+  // In moves.cpp.
+  void ambush_moves();
+  void crash_both_keepers();
+
   // In zones.cpp.
   void crash_zone();
   void isolate_zone();

@@ -64,6 +64,48 @@ TEST_F(SavingTest, OnlyHoldersOnDifferentMachinesCount) {
   EXPECT_EQ(mark(), 64);
 }
 
+// Node 2 stores the blocks of node 0.
+class SavingWithAGuestTest : public SavingTest {
+ protected:
+  SavingWithAGuestTest() {
+    context.progress.clock = 1;
+    context.start_clock({1, kSecond}, context.now);
+    context.placement.holders[0].push_back({.node = 2, .visit = Visit::kStores});
+    synced(0, 2, 64);
+    for (const NodeId node : {0, 1, 2}) {
+      copies[node][0].status.live = node != 2;
+      for (BlockSummary& block : copies[node][0].blocks) block.finished = kSecond - node % 2;
+    }
+  }
+};
+
+TEST_F(SavingWithAGuestTest, ATwinThatHasYetToComputeABlockIsAwaitedForAMoment) {
+  copies[1][0].blocks.clear();
+  EXPECT_EQ(mark(), 0);
+  run_for(100 * kMillisecond, [] {});
+  EXPECT_EQ(mark(), 64);
+  EXPECT_EQ(std::get<entry::Save>(next()).computed_once, 64);
+}
+
+TEST_F(SavingWithAGuestTest, ABlockThatIsNotSyncedIsComparedButDoesNotCount) {
+  copies[1][0].status.durable = 0;
+  const auto save = std::get<entry::Save>(next());
+  EXPECT_EQ(save.to, 64);
+  EXPECT_EQ(save.computed_once, 0);
+  EXPECT_THAT(save.absent, ::testing::ElementsAre(Absence{0, 1}));
+  copies[2][0].status.durable = 32;
+  EXPECT_EQ(mark(), 32);
+  copies[1][0].blocks[0].digest += 1;
+  EXPECT_TRUE(std::holds_alternative<entry::Fail>(next()));
+}
+
+TEST_F(SavingWithAGuestTest, OneThatPartsCountsForNothing) {
+  copies.at(1).erase(0);
+  EXPECT_EQ(mark(), 64);
+  context.placement.holders[0].back().visit = Visit::kParts;
+  EXPECT_EQ(mark(), 0);
+}
+
 TEST_F(SavingTest, BlocksBeforeAHoldersFirstCheckpointDoNotCount) {
   copies[2][1].status.base = 32;
   EXPECT_EQ(mark(), 0);

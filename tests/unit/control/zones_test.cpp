@@ -83,8 +83,9 @@ class ZonedRun : public testing::LoneNode {
     msg::Report report{.voting = true};
     for (const ModuleId module : {0, 1}) {
       if (context.placement.find(module, node) == nullptr) continue;
-      report.copies.push_back({{.module = module, .live = true, .durable = kMark, .held = kMark},
-                               {{kMark, kMark + kBlockTicks, module, {}, MostlyNarrow(kBlockTicks, -100)}}});
+      report.copies.push_back(
+          {{.module = module, .live = true, .durable = kMark + kBlockTicks, .held = kMark},
+           {{kMark, kMark + kBlockTicks, module, {}, MostlyNarrow(kBlockTicks, -100)}}});
     }
     return report;
   }
