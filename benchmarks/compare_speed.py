@@ -73,7 +73,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--neurons", type=int, default=200_000)
     parser.add_argument("--plastic", action="store_true", help="with STDP, as make_model.py has it")
-    parser.add_argument("--rule", choices=["multiplicative", "additive"], default="multiplicative")
+    rules = ["multiplicative", "additive", "own-additive", "own-triplet"]
+    parser.add_argument(
+        "--rule", choices=rules, default=rules[0], help="give --nest no value with an own one"
+    )
     parser.add_argument("--repeats", type=int, default=3, choices=range(1, 101), metavar="N")
     for name, default in [("threads", [1, 4]), ("nest", [4, 32]), ("brian", [1, 16])]:
         parser.add_argument(f"--{name}", type=int, nargs="*", default=default, metavar="THREADS")

@@ -1,7 +1,7 @@
 """Times a model like `region` in Brian2's C++ standalone mode.
 
 It takes IF_curr_exp cells that share their parameters, fixed out-degrees and steady Poisson stimuli,
-and additive or multiplicative STDP with time constants of 20 ms.
+and additive or multiplicative STDP with time constants of 20 ms, or a rule of the model's own with traces.
 """
 
 import math
@@ -42,7 +42,7 @@ def create(model: ModelFile) -> Any:
     if any((each.cell, each.params) != ("IF_curr_exp", first.params) for each in model.populations):
         raise ValueError("every population must be of the same IF_curr_exp cell")
     params = first.params
-    learns = any("plasticity" in each for each in model.all("projection"))
+    learns = not model.all("synapse") and any("plasticity" in each for each in model.all("projection"))
     cells = b2.NeuronGroup(
         model.size,
         EQUATIONS + (TRACE if learns else ""),
@@ -57,18 +57,28 @@ def create(model: ModelFile) -> Any:
     return cells
 
 
+def learning(model: ModelFile, rule: Table | None) -> tuple[str, str, str | None]:
+    """A synapse's equations, on_pre and on_post."""
+    if not rule:
+        return "", "", None
+    for own in model.all("synapse"):
+        slopes = (line.split("=") for line in own["equations"].split(";"))
+        equations = "\n".join(f"{left} = ({right}) / ms : 1 (event-driven)" for left, right in slopes)
+        return equations, own["on_pre"] + "\n", own["on_post"]
+    return "", DEPRESSION[rule["mu_minus"]].format(**rule), POTENTIATION[rule["mu_plus"]].format(**rule)
+
+
 def connect(model: ModelFile, cells: Any, projection: Table) -> Any:
     """Brian2 delivers after the update, as NEST does for these cells, so the delays carry over."""
     mean, sd = projection["weight"]["normal"]
     delay = projection["delay"]
-    rule = projection.get("plasticity")
+    equations, on_pre, on_post = learning(model, projection.get("plasticity"))
     synapses = b2.Synapses(
         part(cells, model.group(projection["from"])),
         part(cells, model.group(projection["to"])),
-        "w : 1",
-        on_pre=(DEPRESSION[rule["mu_minus"]].format(**rule) if rule else "")
-        + ("exc_post += w" if mean > 0 else "inh_post += w"),
-        on_post=POTENTIATION[rule["mu_plus"]].format(**rule) if rule else None,
+        "w : 1\n" + equations,
+        on_pre=on_pre + ("exc_post += w" if mean > 0 else "inh_post += w"),
+        on_post=on_post,
         delay=None if isinstance(delay, dict) else delay * b2.ms,
     )
     synapses.connect(j=f"k for k in sample(N_post, size={projection['connect']['fixed_outdegree']})")

@@ -58,8 +58,7 @@ py::dict describe_probe(const Model& model, const Probe& probe) {
 
 py::dict describe_projection(const Projection& projection) {
   std::optional<std::string_view> rule;
-  if (projection.plasticity)
-    rule = kPlasticityRules.at(static_cast<std::size_t>(projection.plasticity->rule));
+  if (projection.plasticity) rule = name_of(*projection.plasticity);
   return py::dict("source_module"_a = projection.from.module, "sources"_a = projection.from.size(),
                   "target_module"_a = projection.to.module, "targets"_a = projection.to.size(),
                   "plasticity"_a = rule);

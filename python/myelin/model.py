@@ -116,6 +116,24 @@ class Model:
         _append(self._tables, "cell", name=name, equations=equations, **firing, **stepping, **names)
         return name
 
+    def synapse(
+        self,
+        name: str,
+        equations: str | None = None,
+        *,
+        on_pre: str | None = None,
+        on_post: str | None = None,
+        params: Mapping[str, float] | None = None,
+        initial: Mapping[str, Number | str] | None = None,
+    ) -> str:
+        """Defines a rule of plasticity, and returns the name that projections take as their `plasticity`.
+
+        They may also take {"rule": name, ...}, with a modulator and their own values of the parameters.
+        """
+        texts = {"equations": equations, "on_pre": on_pre, "on_post": on_post}
+        _append(self._tables, "synapse", name=name, **texts, params=params, initial=initial)
+        return name
+
     def module(
         self,
         name: str,
@@ -138,7 +156,7 @@ class Model:
         delay: Number | None = None,
         seed: int | None = None,
         weight_seed: int | None = None,
-        plasticity: Plasticity | None = None,
+        plasticity: Plasticity | str | None = None,
         receptor: Receptor | None = None,
     ) -> int:
         """Returns the projection's index. With a `seed` of its own, no other projection affects its draws."""

@@ -117,8 +117,13 @@ void check_normal_delay(const Projection& projection, const NormalDelay& normal)
 }
 
 void check_plasticity(const Model& model, const Projection& projection, const Plasticity& plasticity) {
-  MYELIN_WELL_FORMED(plasticity.rule <= Plasticity::Rule::kTsodyks &&
+  MYELIN_WELL_FORMED(plasticity.rule <= Plasticity::Rule::kOwn &&
                      plasticity.delay_is <= Plasticity::DelayIs::kDendritic);
+  MYELIN_WELL_FORMED((plasticity.rule == Plasticity::Rule::kOwn) == (plasticity.own != nullptr));
+  if (plasticity.own) equations::check_decoded(*plasticity.own);
+  MYELIN_WELL_FORMED(plasticity.parameters.size() ==
+                     (plasticity.own ? plasticity.own->parameters.size() : 0));
+  for (const double value : plasticity.parameters) MYELIN_WELL_FORMED(limits::kOwnParameter.hold(value));
   for (const auto& [name, distribution] : plasticity.drawn) {
     const auto parameter = std::ranges::find(parameters_of(plasticity.rule), name, &RuleParameter::name);
     MYELIN_WELL_FORMED(parameter != parameters_of(plasticity.rule).end() && parameter->may_be_drawn);
@@ -131,13 +136,13 @@ void check_plasticity(const Model& model, const Projection& projection, const Pl
     for (const RuleParameter& parameter : parameters_of(static_cast<Plasticity::Rule>(rule)))
       MYELIN_WELL_FORMED(others.*parameter.member == 0);
   }
-  MYELIN_WELL_FORMED(plasticity.modulator.has_value() == plasticity.is_modulated());
+  MYELIN_WELL_FORMED(plasticity.own || plasticity.modulator.has_value() == plasticity.is_modulated());
   if (const Modulator* spikes = plasticity.modulating_spikes()) {
     check_group(model, spikes->from);
     check_delays(delay_bounds(model.modules, spikes->from, projection.to), spikes->delay, spikes->delay);
     MYELIN_WELL_FORMED(spikes->channels >= 1);
   } else if (plasticity.modulator) {
-    MYELIN_WELL_FORMED(plasticity.rule == Plasticity::Rule::kDopamine &&
+    MYELIN_WELL_FORMED(plasticity.rule != Plasticity::Rule::kTeacher &&
                        plasticity.modulator->sensor < model.sensors.size() &&
                        plasticity.modulator->from.ranges.empty());
   }

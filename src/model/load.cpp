@@ -158,7 +158,7 @@ Model parse_model(std::string_view text, const std::filesystem::path& file) {
   const toml::table document = parse_toml(text, file);
   const Field root(document, "the model");
   root.allow_only(
-      {"seed", "step", "cell", "module", "projection", "stimulus", "sensor", "actuator", "probe"});
+      {"seed", "step", "cell", "synapse", "module", "projection", "stimulus", "sensor", "actuator", "probe"});
   Model model;
   if (const auto seed = root.find("seed")) model.seed = seed->whole(0, INT64_MAX);
   model.modules = read_modules(root);
@@ -170,8 +170,10 @@ Model parse_model(std::string_view text, const std::filesystem::path& file) {
   model.actuators = read_actuators(root, groups);
   std::map<ModuleId, std::size_t> probed;
   for (const Field& table : root.tables("probe")) read_probe(table, groups, probed, model);
+  SynapseReader own_rules(
+      named_tables(root, "synapse", {"name", "equations", "on_pre", "on_post", "params", "initial"}));
   // Last, so that a slip elsewhere is reported without waiting for large synapse files.
-  model.projections = read_projections(root, model.sensors, groups, file.parent_path());
+  model.projections = read_projections(root, model.sensors, groups, own_rules, file.parent_path());
   return model;
 }
 

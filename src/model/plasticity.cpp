@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/equations/synapse_system.h"
+
 namespace myelin {
 
 const std::vector<RuleParameter>& parameters_of(Plasticity::Rule rule) {
@@ -16,7 +18,7 @@ const std::vector<RuleParameter>& parameters_of(Plasticity::Rule rule) {
   static const RuleParameter w_min{"w_min", &P::w_min, 0, limits::kAmplitude};
   static const RuleParameter tau_plus{"tau_plus", &P::tau_plus, 20, limits::kPairingTime};
   static const RuleParameter tau_minus{"tau_minus", &P::tau_minus, 20, limits::kPairingTime};
-  static const std::array<std::vector<RuleParameter>, kPlasticityRules.size()> parameters = {{
+  static const std::array<std::vector<RuleParameter>, kPlasticityRules.size() + 1> parameters = {{
       {w_max,
        w_min,
        tau_plus,
@@ -45,12 +47,30 @@ const std::vector<RuleParameter>& parameters_of(Plasticity::Rule rule) {
        {"tau_rec", &P::tau_rec, 100, limits::kSlowTime, true},
        {"tau_facil", &P::tau_facil, 0, kTimeOrNone, true},
        {"tau_psc", &P::tau_psc, 0, kTimeOrNone}},
+      {{"tau", &P::tau_n, 200, limits::kSlowTime}},  // a key of an own rule's modulator
   }};
   return parameters.at(static_cast<std::size_t>(rule));
 }
 
+std::string_view name_of(const Plasticity& plasticity) {
+  return plasticity.own ? std::string_view(plasticity.own->name)
+                        : kPlasticityRules.at(static_cast<std::size_t>(plasticity.rule));
+}
+
 std::optional<std::string> parameter_conflict(const Plasticity& plasticity) {
   const Plasticity& p = plasticity;
+  if (p.own) {
+    if (equations::reads_modulator(*p.own) != p.modulator.has_value()) {
+      return p.modulator
+                 ? fmt::format(R"(the rule "{}" does not read M, so it takes no modulator)", p.own->name)
+                 : fmt::format(R"(the rule "{0}" reads M, so it needs a modulator, as in plasticity = )"
+                               R"({{ rule = "{0}", modulator = {{ sensor = "reward" }} }})",
+                               p.own->name);
+    }
+    const std::optional<std::uint32_t> row = equations::divides_by_zero(*p.own, p.parameters);
+    if (!row) return std::nullopt;
+    return fmt::format("with these parameters, the equation of {} divides by 0", p.own->variables[*row].name);
+  }
   if (!p.changes_weights()) {
     if (p.tau_rec != p.tau_psc || p.drawn.contains("tau_rec")) return std::nullopt;
     return fmt::format("tau_rec must differ from tau_psc, the synapse's time constant ({})", p.tau_psc);
@@ -71,7 +91,7 @@ std::optional<std::string> parameter_conflict(const Plasticity& plasticity) {
 }
 
 limits::Bounds weight_bounds(const Plasticity& plasticity) {
-  if (!plasticity.changes_weights()) return limits::kAmplitude;
+  if (!plasticity.changes_weights() || plasticity.own) return limits::kAmplitude;
   return {std::min(plasticity.w_min, plasticity.w_max), std::max(plasticity.w_min, plasticity.w_max)};
 }
 

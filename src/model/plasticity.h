@@ -3,16 +3,18 @@
 
 #include <array>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "model/distribution.h"
+#include "model/equations/own_synapse.h"
 #include "model/group.h"
 #include "model/limits.h"
 
 namespace myelin {
 
-// The third factor of `dopamine` and `teacher`: spikes, or the level that a sensor holds.
+// The third factor of `dopamine`, `teacher` and own rules: spikes, or the level that a sensor holds.
 struct Modulator {
   // The spikes of the c-th of `channels` equal parts of `from` reach the synapses into the c-th equal part of
   // the projection's `to`, `delay` of its steps later. With a sensor, `from` has no ranges.
@@ -27,7 +29,7 @@ struct Modulator {
 
 // A rule's members are those that parameters_of() names, and the others are 0. Times are in ms.
 struct Plasticity {
-  enum class Rule : std::uint8_t { kStdp, kDopamine, kTeacher, kTsodyks };
+  enum class Rule : std::uint8_t { kStdp, kDopamine, kTeacher, kTsodyks, kOwn };
   // A pair's interval is t_post - (t_pre + d), or t_post + d - t_pre.
   enum class DelayIs : std::uint8_t { kAxonal, kDendritic };
 
@@ -56,9 +58,14 @@ struct Plasticity {
   double pre_offset = 0;  // a share of w_max
   // By parameter: those that are drawn for each synapse. Their members then hold the means.
   std::map<std::string, Distribution> drawn;
+  // Of kOwn, whose weights keep their signs and have no bounds. Its only other members are the modulator and
+  // that one's tau_n.
+  std::shared_ptr<const equations::OwnSynapse> own;
+  std::vector<double> parameters;
   static constexpr std::size_t kFixedFields = 20;
   MYELIN_FIELDS(rule, delay_is, w_min, w_max, a_plus, a_minus, tau_plus, tau_minus, mu_plus, mu_minus, tau_c,
-                tau_n, b, onset, peak, u, tau_rec, tau_facil, tau_psc, modulator, pre_offset, drawn)
+                tau_n, b, onset, peak, u, tau_rec, tau_facil, tau_psc, modulator, pre_offset, drawn, own,
+                parameters)
 
   bool changes_weights() const { return rule != Rule::kTsodyks; }
   bool changes_each_synapse() const { return changes_weights() || !drawn.empty(); }
@@ -70,6 +77,7 @@ struct Plasticity {
   }
 };
 
+// The built-in ones.
 inline constexpr std::array<std::string_view, 4> kPlasticityRules = {"stdp", "dopamine", "teacher",
                                                                      "tsodyks"};
 inline constexpr std::array<std::string_view, 2> kDelayKinds = {"axonal", "dendritic"};
@@ -83,6 +91,8 @@ struct RuleParameter {
 };
 
 const std::vector<RuleParameter>& parameters_of(Plasticity::Rule rule);
+
+std::string_view name_of(const Plasticity& plasticity);
 
 // What is wrong between parameters that are each in range.
 std::optional<std::string> parameter_conflict(const Plasticity& plasticity);

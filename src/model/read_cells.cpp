@@ -15,29 +15,6 @@
 namespace myelin {
 namespace {
 
-std::vector<Field> entries_at(const Field& table, std::string_view key, std::size_t most) {
-  const std::optional<Field> field = table.find(key);
-  if (!field) return {};
-  std::vector<Field> entries = field->entries();
-  if (entries.size() > most) field->fail(past_limit(most, fmt::format("entries in a cell's {}", key)));
-  return entries;
-}
-
-// Says where the error is, within whichever of the cell's texts has it.
-[[noreturn]] void fail_in_text(const Field& table, const equations::TextError& error) {
-  std::vector<Field> fields = entries_at(table, "initial", equations::kMostVariables);
-  std::ranges::copy(table.entries(), std::back_inserter(fields));
-  for (const Field& field : fields) {
-    if (!field.is_text() || !equations::lies_in(error.place, field.text())) continue;
-    const std::string_view before(field.text().data(), error.place.begin());
-    const auto line = static_cast<std::size_t>(std::ranges::count(before, '\n'));
-    field.fail_in_line(
-        line, fmt::format("in cell \"{}\", line {}, column {} of {}: {}", table.at("name").text(), line + 1,
-                          before.size() - before.rfind('\n'), field.label(), error.what()));
-  }
-  table.fail(error.what());
-}
-
 std::vector<std::string> read_parameter_names(const Field& table) {
   std::vector<std::string> names;
   for (const Field& parameter : entries_at(table, "params", equations::kMostNames)) {
@@ -92,10 +69,33 @@ std::shared_ptr<const equations::OwnCell> read_own_cell(const Field& table, std:
   }
   return cell;
 } catch (const equations::TextError& error) {
-  fail_in_text(table, error);
+  fail_in_text(table, "cell", error);
 }
 
 }  // namespace
+
+std::vector<Field> entries_at(const Field& table, std::string_view key, std::size_t most) {
+  const std::optional<Field> field = table.find(key);
+  if (!field) return {};
+  std::vector<Field> entries = field->entries();
+  if (entries.size() > most)
+    field->fail(past_limit(most, fmt::format("entries in a {}'s {}", table.label(), key)));
+  return entries;
+}
+
+void fail_in_text(const Field& table, std::string_view kind, const equations::TextError& error) {
+  std::vector<Field> fields = entries_at(table, "initial", equations::kMostVariables);
+  std::ranges::copy(table.entries(), std::back_inserter(fields));
+  for (const Field& field : fields) {
+    if (!field.is_text() || !equations::lies_in(error.place, field.text())) continue;
+    const std::string_view before(field.text().data(), error.place.begin());
+    const auto line = static_cast<std::size_t>(std::ranges::count(before, '\n'));
+    field.fail_in_line(
+        line, fmt::format("in {} \"{}\", line {}, column {} of {}: {}", kind, table.at("name").text(),
+                          line + 1, before.size() - before.rfind('\n'), field.label(), error.what()));
+  }
+  table.fail(error.what());
+}
 
 CellReader::CellReader(const std::vector<Field>& tables) {
   for (const Field& table : tables) {

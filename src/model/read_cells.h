@@ -1,10 +1,16 @@
 // The [[cell]] tables of a model file, and the receptors that its projections and stimuli name.
 #pragma once
 
+#include "model/equations/syntax.h"
 #include "model/model.h"
 #include "model/toml_field.h"
 
 namespace myelin {
+
+// Of a table's params, initial or receptors, if it has the key.
+std::vector<Field> entries_at(const Field& table, std::string_view key, std::size_t most);
+// Says where the error is, within whichever text of a [[cell]] or a [[synapse]] has it.
+[[noreturn]] void fail_in_text(const Field& table, std::string_view kind, const equations::TextError& error);
 
 // The cells that a model's populations may name: the built-in ones, its own, and the library's.
 class CellReader {

@@ -52,7 +52,7 @@ Modulator read_modulator(const Field& table, const Plasticity& plasticity, const
   if (const std::optional<Field> name = table.find("sensor")) {
     if (teaches)
       name->fail("a teacher is spikes: let a sensor of spikes drive a SpikeSourceArray, and name that");
-    for (const std::string_view key : {"from", "delay", "channels"}) {
+    for (const std::string_view key : {"from", "delay", "channels", "tau"}) {
       if (table.find(key)) table.fail(fmt::format("a modulator with a sensor takes no {}", key));
     }
     table.allow_only({"sensor"}, "modulator key");
@@ -60,7 +60,9 @@ Modulator read_modulator(const Field& table, const Plasticity& plasticity, const
     if (found == sensors.end()) name->fail(unknown_name("sensor", name->text(), names_of(sensors)));
     return {.sensor = found - sensors.begin()};
   }
-  table.allow_only({"from", "delay", "channels", "sensor"}, fmt::format("{} key", table.label()));
+  std::vector<std::string_view> keys = {"from", "delay", "channels", "sensor"};
+  if (plasticity.own) keys.emplace_back("tau");
+  table.allow_only(keys, fmt::format("{} key", table.label()));
   Modulator modulator{groups.read(table.at("from"))};
   modulator.delay =
       read_delay(table.at("delay"), delay_bounds(groups.modules(), modulator.from, projection.to));
@@ -97,13 +99,19 @@ std::optional<std::string> modulator_fault(const Projection& projection, const M
                      sensor.name);
 }
 
-}  // namespace
+void read_own_modulator(const Field& given, const Projection& projection, const std::vector<Sensor>& sensors,
+                        GroupReader& groups, Plasticity& plasticity) {
+  const RuleParameter& tau = parameters_of(plasticity.rule).front();
+  plasticity.tau_n = tau.standard.value();
+  const std::optional<Field> table = given.is_table() ? given.find("modulator") : std::nullopt;
+  if (!table) return;
+  plasticity.modulator = read_modulator(*table, plasticity, projection, sensors, groups);
+  if (const auto field = table->find(tau.name)) plasticity.tau_n = field->number(tau.bounds);
+}
 
-Plasticity read_plasticity(const Field& table, const Projection& projection,
-                           const std::vector<Sensor>& sensors, GroupReader& groups) {
-  if (!table.is_table()) table.must_be(R"(a table such as { rule = "tsodyks", U = 0.2 })");
-  Plasticity plasticity{
-      static_cast<Plasticity::Rule>(table.at("rule").index_among(kPlasticityRules, "plasticity rule"))};
+Plasticity read_built_in(const Field& table, Plasticity::Rule rule, const Projection& projection,
+                         const std::vector<Sensor>& sensors, GroupReader& groups) {
+  Plasticity plasticity{rule};
   std::vector<std::string_view> keys = names_of(parameters_of(plasticity.rule));
   keys.emplace_back("rule");
   if (plasticity.pairs_spikes()) keys.emplace_back("delay_is");
@@ -127,6 +135,27 @@ Plasticity read_plasticity(const Field& table, const Projection& projection,
   if (plasticity.is_modulated()) {
     plasticity.modulator =
         read_modulator(table.at(modulator_key(plasticity)), plasticity, projection, sensors, groups);
+  }
+  return plasticity;
+}
+
+}  // namespace
+
+Plasticity read_plasticity(const Field& table, const Projection& projection,
+                           const std::vector<Sensor>& sensors, GroupReader& groups, SynapseReader& own) {
+  constexpr std::string_view kShape = R"(a table such as { rule = "tsodyks", U = 0.2 })";
+  std::vector<std::string_view> names = own.names();
+  if (!table.is_table() && (!table.is_text() || names.empty())) table.must_be(kShape);
+  const Field name = table.is_table() ? table.at("rule") : table;
+  names.insert(names.begin(), kPlasticityRules.begin(), kPlasticityRules.end());
+  const std::size_t index = name.index_among(names, "plasticity rule");
+  Plasticity plasticity;
+  if (index < kPlasticityRules.size()) {
+    if (!table.is_table()) table.must_be(kShape);
+    plasticity = read_built_in(table, static_cast<Plasticity::Rule>(index), projection, sensors, groups);
+  } else {
+    plasticity = own.read(name, table);
+    read_own_modulator(table, projection, sensors, groups, plasticity);
   }
   if (const auto conflict = parameter_conflict(plasticity)) table.fail(*conflict);
   if (const auto fault = plasticity_fault(projection, plasticity, sensors)) table.fail(*fault);
@@ -161,7 +190,7 @@ std::optional<std::string> plasticity_fault(const Projection& projection, const 
       limits::kLearningSynapses)
     return past_limit(limits::kLearningSynapses, "pairs of a source and a delay in a plastic projection");
   if (auto fault = listed_weight_fault(projection.list, plasticity)) return fault;
-  if (plasticity.rule == Plasticity::Rule::kDopamine &&
+  if (plasticity.modulator && plasticity.rule != Plasticity::Rule::kTeacher &&
       plasticity.modulator->channels > limits::kModulatorChannels) {
     return past_limit(limits::kModulatorChannels, "channels of a modulator");
   }

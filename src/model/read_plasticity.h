@@ -2,12 +2,13 @@
 #pragma once
 
 #include "model/group_reader.h"
+#include "model/read_synapses.h"
 
 namespace myelin {
 
 // Of a projection that is otherwise complete.
 Plasticity read_plasticity(const Field& table, const Projection& projection,
-                           const std::vector<Sensor>& sensors, GroupReader& groups);
+                           const std::vector<Sensor>& sensors, GroupReader& groups, SynapseReader& own);
 
 // By the name of each sensor that modulates: the `to` of the first projection that says so.
 std::map<std::string, Field> modulated_groups(const Field& root);

@@ -132,7 +132,8 @@ void read_listed(const Field& table, const std::filesystem::path& folder, std::s
 }  // namespace
 
 std::vector<Projection> read_projections(const Field& root, const std::vector<Sensor>& sensors,
-                                         GroupReader& groups, const std::filesystem::path& folder) {
+                                         GroupReader& groups, SynapseReader& own_rules,
+                                         const std::filesystem::path& folder) {
   std::vector<Projection> projections;
   std::size_t rows_left = limits::kListedSynapses;
   for (const Field& table : root.tables("projection")) {
@@ -163,7 +164,7 @@ std::vector<Projection> read_projections(const Field& root, const std::vector<Se
       read_drawn(table, delays, projection);
     }
     if (const auto plasticity = table.find("plasticity"))
-      projection.plasticity = read_plasticity(*plasticity, projection, sensors, groups);
+      projection.plasticity = read_plasticity(*plasticity, projection, sensors, groups, own_rules);
   }
   return projections;
 }

@@ -1,6 +1,7 @@
 #include "placement/memory.h"
 
 #include "engine/wiring/shuffle.h"
+#include "model/equations/synapse_system.h"
 
 namespace myelin {
 namespace {
@@ -36,12 +37,28 @@ double history_bytes(const Projection& projection, double targets, std::uint32_t
   return of_source * projection.from.size() + of_targets;
 }
 
+// Under a rule of the model's own. The targets' spikes that wait for their synapses are not known here.
+double own_rule_bytes(const Projection& projection, double synapses, double targets, std::uint32_t steps) {
+  const Plasticity& rule = projection.plasticity.value();
+  const std::vector<equations::Side> sides =
+      sides_of(*rule.own, rule.parameters, projection.min_delay == projection.max_delay);
+  const auto values = [&](equations::Side side) {
+    return static_cast<double>(std::ranges::count(sides, side));
+  };
+  // A channel has its levels of half a second, in a ring of up to twice that.
+  const double levels = rule.modulator ? 1024.0 * std::min(steps, 8U) * rule.modulator->channels : 0;
+  return sizeof(double) * (values(equations::Side::kSynapse) * synapses +
+                           (1 + values(equations::Side::kSource)) * projection.from.size() +
+                           (1 + values(equations::Side::kTarget) + levels / projection.to.size()) * targets);
+}
+
 double least_bytes(const Projection& projection, double targets, std::uint32_t steps) {
   const double synapses = projection.synapses() * targets / projection.to.size();
   const bool is_redrawn =
       (projection.is_redrawn() || engine::Shuffle::suits(projection)) && !projection.plasticity;
   const double stored = is_redrawn ? 0 : kStoredSynapseBytes * synapses;
   if (!projection.plasticity || synapses == 0) return stored;
+  if (projection.plasticity->own) return stored + own_rule_bytes(projection, synapses, targets, steps);
   const bool has_eligibility = projection.plasticity->rule == Plasticity::Rule::kDopamine;
   const double drawn = projection.plasticity->drawn.empty() ? 0 : kDrawnBytes;
   return stored + (kWeightBytes + drawn + (has_eligibility ? kEligibilityBytes : 0)) * synapses +

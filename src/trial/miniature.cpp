@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/equations/synapse_system.h"
+
 namespace myelin::trial {
 namespace {
 
@@ -151,6 +153,8 @@ class Shrinker {
     plasticity.modulator = Modulator{from, spikes != nullptr ? spikes->delay : std::uint16_t{1}};
     plasticity.a_plus *= kNextToNothing;
     plasticity.a_minus *= kNextToNothing;
+    if (plasticity.own)
+      plasticity.own = std::make_shared<equations::OwnSynapse>(with_learning(*plasticity.own, false));
   }
 
   void add_projection(const Projection& projection) {

@@ -127,7 +127,7 @@ class Trial {
       return events * (kOneByOne + 1.0 * teacher.from.size() / teacher.channels);
     }
     const double pairs =
-        plasticity.pairs_spikes()
+        plasticity.pairs_spikes() || plasticity.own
             ? spikes_of(segments_, firing_.mean, to.module, to.ranges) * projection.synapses() / to.size()
             : 0;
     // At a fine step a spike may have thousands of rows, each of which is looked up.
@@ -136,8 +136,9 @@ class Trial {
                                                              projection.from.ranges) *
                                                        (projection.max_delay - projection.min_delay + 1);
     return rows * kOneByOne +
-           (events + pairs) *
-               (plasticity.is_modulated() || !plasticity.drawn.empty() ? kOneByOne : kInKernel);
+           (events + pairs) * (plasticity.is_modulated() || plasticity.own || !plasticity.drawn.empty()
+                                   ? kOneByOne
+                                   : kInKernel);
   }
 
   Nanos time_for(ModuleId module) const {

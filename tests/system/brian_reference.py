@@ -1,4 +1,4 @@
-"""Runs a model of own cells in Brian2, in double precision.
+"""Runs a model of own cells and rules in Brian2, in double precision.
 
 The model is a parsed file with one module, whose projections are lists and whose values are not drawn.
 """
@@ -65,8 +65,39 @@ def _sources(population):
     return brian2.SpikeGeneratorGroup(len(trains), neurons, np.concatenate(trains) * ms)
 
 
+def _learning(rule, plasticity, groups, ends, receptor):
+    """The synapses, and those that modulate them. Only equations that Brian2 takes so are event-driven."""
+    lines = re.split("[;\n]", rule["equations"].strip())
+    modulator = plasticity.get("modulator")
+    lines += [f"dM/dt = -M/{modulator['tau']}"] if modulator else []
+    lines += [] if "dw/dt" in rule["equations"] else ["w"]
+    driven = "clock-driven" if "dw/dt" in rule["equations"] else "event-driven"
+    on_pre = rule["on_pre"] + ("" if re.search(r"\bpost\b", rule["on_pre"]) else "\npost += w")
+    synapses = brian2.Synapses(
+        *ends,
+        "\n".join(_with_units(line) + (f" ({driven})" if "/dt" in line else "") for line in lines),
+        on_pre=_bare_time(re.sub(r"\bpost\b", f"{receptor}_post", on_pre)),
+        on_post=_bare_time(rule["on_post"]),
+        namespace=rule.get("params", {}),
+        method="rk4",
+    )
+    # Then clock-driven variables are at the time of a step's spikes when those come, as event-driven ones are.
+    if synapses.state_updater:
+        synapses.state_updater.when = "end"
+    if not modulator:
+        return synapses, None
+    source = groups[modulator["from"].split(".")[1]]
+    return synapses, brian2.Synapses(
+        source, synapses, on_pre=f"M_post += 1.0/{modulator['tau']}", delay=modulator["delay"] * ms
+    )
+
+
 def brian_spikes(model, ticks):
-    """Each as (step, population, neuron), sorted."""
+    return brian_run(model, ticks)[0]
+
+
+def brian_run(model, ticks):
+    """The spikes, each as (step, population, neuron) and sorted, and each projection's weights as listed."""
     brian2.defaultclock.dt = model["step"] * ms
     defined = {cell["name"]: cell for cell in model["cell"]}
     populations = {each["name"]: each for each in model["module"][0]["population"]}
@@ -78,20 +109,35 @@ def brian_spikes(model, ticks):
     network = brian2.Network(*groups.values(), *monitors.values())
     for stimulus in model.get("stimulus", []):
         groups[stimulus["to"].split(".")[1]].I += stimulus["current"]
+    projections = []
     for projection in model["projection"]:
         source, target = (projection[end].split(".")[1] for end in ("from", "to"))
         variables = defined[populations[target]["cell"]]["receptors"]
         on_pre = [
             f"{variables[name]}_post += {factor}*weight" for name, factor in projection["receptor"].items()
         ]
-        synapses = brian2.Synapses(groups[source], groups[target], "weight : 1", on_pre="\n".join(on_pre))
+        ends, rule, modulating = (groups[source], groups[target]), {}, None
+        if plasticity := projection.get("plasticity"):
+            rule = next(each for each in model["synapse"] if each["name"] == plasticity["rule"])
+            (receptor,) = projection["receptor"]
+            synapses, modulating = _learning(rule, plasticity, groups, ends, variables[receptor])
+        else:
+            synapses = brian2.Synapses(*ends, "weight : 1", on_pre="\n".join(on_pre))
         sources, targets, weights, delays = map(np.array, zip(*projection["connect"]["list"]))
         synapses.connect(i=sources, j=targets)
-        synapses.weight, synapses.delay = weights, delays * ms
+        weight = synapses.w if rule else synapses.weight
+        weight[:], synapses.delay = weights, delays * ms
+        for name, value in rule.get("initial", {}).items():
+            setattr(synapses, name, value)
         network.add(synapses)
+        if modulating is not None:
+            modulating.connect()
+            network.add(modulating)
+        projections.append(weight)
     network.run(ticks * ms, namespace={})
-    return sorted(
+    spikes = sorted(
         (round(time / model["step"]), name, int(neuron))
         for name, monitor in monitors.items()
         for time, neuron in zip(monitor.t / ms, monitor.i)
     )
+    return spikes, [np.array(weight[:]) for weight in projections]

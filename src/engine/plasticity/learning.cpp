@@ -5,6 +5,8 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "engine/numerics.h"
+#include "engine/plasticity/own/own_projection.h"
+#include "engine/plasticity/plastic_projection.h"
 #include "engine/plasticity/weight_bands.h"
 #include "engine/wiring/synapse_lister.h"
 
@@ -22,35 +24,39 @@ void Learning::add(const TargetPart& part, std::uint32_t projection, std::span<c
   carries_ = part.numerics == 1 ? SumSpace::Carries::kOneByOne : SumSpace::Carries::kCounted;
   for (const std::span<const Bundle> group :
        group_bundles(part.model.projections[projection], bundles, part.numerics))
-    projections_.emplace_back(part, projection, group, parallel).share_with(learnt);
+    projections_
+        .emplace_back(part.model.projections[projection].plasticity.value().own
+                          ? own_projection(part, projection, group, parallel)
+                          : std::make_unique<PlasticProjection>(part, projection, group, parallel))
+        ->share_with(learnt);
   for (Stage& stage : stages_) stage.sums.resize(projections_.size());
 }
 
 void Learning::amend(const ProjectionChange& change, const Amendment& after) {
   std::vector<const PlasticSynapses*> groups;
-  for (const PlasticProjection& projection : projections_) {
-    if (projection.index() == change.projection) groups.push_back(&projection.synapses());
+  for (const auto& projection : projections_) {
+    if (projection->index() == change.projection) groups.push_back(&projection->synapses());
   }
-  for (PlasticProjection& projection : projections_) {
-    if (projection.index() == change.projection) projection.amend(change, after, groups);
+  for (const auto& projection : projections_) {
+    if (projection->index() == change.projection) projection->amend(change, after, groups);
   }
   amends_ = true;
 }
 
 void Learning::restore(std::uint32_t projection, const Amendment& amendment,
                        std::span<const std::uint32_t> set_weights) {
-  for (PlasticProjection& each : projections_) {
-    if (each.index() != projection) continue;
-    each.restore(amendment);
-    if (amendment.largest_set) each.load_set_weights(set_weights);
+  for (const auto& each : projections_) {
+    if (each->index() != projection) continue;
+    each->restore(amendment);
+    if (amendment.largest_set) each->load_set_weights(set_weights);
   }
   MYELIN_WELL_FORMED(set_weights.empty());
 }
 
 std::vector<std::uint32_t> Learning::set_weights(std::uint32_t projection) const {
   std::vector<std::uint32_t> weights;
-  for (const PlasticProjection& each : projections_) {
-    if (each.index() == projection) each.append_set_weights(weights);
+  for (const auto& each : projections_) {
+    if (each->index() == projection) each->append_set_weights(weights);
   }
   return weights;
 }
@@ -61,7 +67,7 @@ std::size_t Learning::open(Tick tick, const Intake& intake, unsigned threads, bo
   threads_ = threads;
   sending_ = sending;
   tally_ = {};
-  for (PlasticProjection& projection : projections_) projection.open(tick, intake);
+  for (const auto& projection : projections_) projection->open(tick, intake);
   return begin(Pass::kLearning);
 }
 
@@ -70,12 +76,12 @@ std::size_t Learning::begin(Pass pass) {
   Stage& now = stage();
   now.cost = now.planning = 0;
   now.units.clear();
-  for (PlasticProjection& projection : projections_) {
-    projection.begin(pass, tick_, sending_);
-    now.units.push_back(projection.unit_sent());
-    if (pass == Pass::kLearning) now.planning += kPlanningCost * projection.load_of(0).items;
-    for (std::uint32_t strip = 0; strip < projection.synapses().strips; ++strip)
-      now.cost += projection.load_of(strip).cost;
+  for (const auto& projection : projections_) {
+    projection->begin(pass, tick_, sending_);
+    now.units.push_back(projection->unit_sent());
+    if (pass == Pass::kLearning) now.planning += kPlanningCost * projection->load_of(0).items;
+    for (std::uint32_t strip = 0; strip < projection->synapses().strips; ++strip)
+      now.cost += projection->load_of(strip).cost;
   }
   now.count = now.cost == 0 ? 0 : std::clamp<Cost>(now.cost / kWorthAPiece, 1, most_pieces());
   // Planning then has a piece to itself, and the others end where strips do.
@@ -95,24 +101,24 @@ std::size_t Learning::most_pieces() const {
   const std::size_t several_each = threads_ == 1 ? 1 : 4 * std::size_t{threads_};
   if (own_threads_ >= threads_) return several_each;
   std::size_t pieces = pass_ == Pass::kLearning ? 1 : 0;
-  for (const PlasticProjection& projection : projections_) {
-    for (std::uint32_t strip = 0; strip < projection.synapses().strips; ++strip) {
-      const Cost sharing = cost_of_sharing(projection.synapses().slots_of_strip(strip).size());
-      pieces += std::max<Cost>(projection.load_of(strip).cost / (kWorthAPiece + 8 * sharing), 1);
+  for (const auto& projection : projections_) {
+    for (std::uint32_t strip = 0; strip < projection->synapses().strips; ++strip) {
+      const Cost sharing = cost_of_sharing(projection->synapses().slots_of_strip(strip).size());
+      pieces += std::max<Cost>(projection->load_of(strip).cost / (kWorthAPiece + 8 * sharing), 1);
     }
   }
   return std::min(pieces, several_each);
 }
 
 void Learning::take_spikes() {
-  for (PlasticProjection& projection : projections_) tally_.checksum += projection.take_spikes(tick_);
+  for (const auto& projection : projections_) tally_.checksum += projection->take_spikes(tick_);
 }
 
 void Learning::work(std::size_t piece) {
   const FloatMode mode;
   if (pass_ == Pass::kLearning && piece == 0) {
     take_spikes();
-    for (PlasticProjection& projection : projections_) projection.plan(tick_);
+    for (const auto& projection : projections_) projection->plan_ahead(tick_);
   }
   visit(piece);
 }
@@ -136,7 +142,7 @@ StripSums Learning::sums_in(Piece& piece, const BegunStrip& wanted) const {
   });
   if (begun == piece.strips.end()) begun = piece.strips.insert(begun, wanted);
   const auto [index, strip] = wanted.place;
-  const PlasticSynapses& synapses = projections_[index].synapses();
+  const PlasticSynapses& synapses = projections_[index]->synapses();
   const NeuronRange slots = synapses.slots_of_strip(strip);
   if (begun->sums == nullptr)
     begun->sums = &piece.space.open(index, {slots.first / kLanes * kLanes, slots.last});
@@ -149,17 +155,17 @@ void Learning::visit(std::size_t piece) {
   Piece& results = results_for(piece);
   Portion portion(stage().planning + stage().cost, piece, stage().count);
   portion.take({0, stage().planning});
-  for (std::uint32_t index = 0; PlasticProjection & projection : projections_) {
-    for (std::uint32_t strip = 0; strip < projection.synapses().strips; ++strip) {
-      const NeuronRange rows = portion.take(projection.load_of(strip));
+  for (std::uint32_t index = 0; const auto& projection : projections_) {
+    for (std::uint32_t strip = 0; strip < projection->synapses().strips; ++strip) {
+      const NeuronRange rows = portion.take(projection->load_of(strip));
       if (is_empty(rows)) continue;
       const std::pair place(index, strip);
       if (std::ranges::find(results.strips, place, &BegunStrip::place) == results.strips.end()) {
         results.strips.push_back({place});
-        projection.warm(strip, rows.size(), stage().count > 1);
+        projection->warm(strip, rows.size(), stage().count > 1);
       }
       const auto sums_of = [&](std::uint32_t band) { return sums_in(results, {place, band}); };
-      results.tally.add(projection.visit(strip, rows, std::cref(sums_of)));
+      results.tally.add(projection->visit(strip, rows, std::cref(sums_of)));
     }
     ++index;
   }
@@ -179,14 +185,14 @@ std::size_t Learning::proceed() {
     tally_.add(piece.tally);
   }
   if (pass_ != Pass::kPreview) return begin(std::exchange(amends_, false) ? Pass::kAmending : Pass::kPreview);
-  for (PlasticProjection& projection : projections_) projection.end_visits(tick_);
+  for (const auto& projection : projections_) projection->end_visits(tick_);
   return 0;
 }
 
 void Learning::deliver(Tick lag, NeuronRange slots, SumSpace& space, CellState& state) const {
   const Stage& done = stages_[static_cast<std::size_t>(lag == 0 ? Pass::kPreview : Pass::kLearning)];
-  for (std::size_t index = 0; const PlasticProjection& projection : projections_) {
-    const Bundle& shape = projection.synapses().shape;
+  for (std::size_t index = 0; const auto& projection : projections_) {
+    const Bundle& shape = projection->synapses().shape;
     const std::optional<float> unit = done.units[index];
     for (const auto& band : done.sums[index]) {
       state.for_each_inlet(shape.receptors, unit ? shape.weights.inhibitory : band_inhibits(band.first),
@@ -200,11 +206,12 @@ void Learning::deliver(Tick lag, NeuronRange slots, SumSpace& space, CellState& 
 }
 
 void Learning::close(NeuronRange slots, std::span<const NeuronId> fired) {
-  for (PlasticProjection& projection : projections_) projection.close(tick_, slots, fired);
+  for (const auto& projection : projections_) projection->close(tick_, slots, fired);
 }
 
 std::uint64_t Learning::close() {
   if (empty()) return 0;
+  for (const auto& projection : projections_) projection->end_tick(tick_);
   written_ =
       hash({reinterpret_cast<const std::uint8_t*>(&tally_.checksum), sizeof tally_.checksum}, written_);
   return tally_.events;
@@ -212,21 +219,21 @@ std::uint64_t Learning::close() {
 
 void Learning::for_each_synapse(std::uint32_t projection, NeuronRange sources, Tick tick,
                                 const std::function<void(std::span<const Synapse>)>& visit) const {
-  const auto found = std::ranges::find(projections_, projection, &PlasticProjection::index);
+  const auto found = std::ranges::find(projections_, projection, &ChangingProjection::index);
   if (found == projections_.end()) return;
-  visit_in_batches(overlap(sources, {0, found->synapses().shape.sources.size()}), visit,
+  visit_in_batches(overlap(sources, {0, (*found)->synapses().shape.sources.size()}), visit,
                    [&](NeuronId source, std::vector<Synapse>& synapses) {
                      const FloatMode mode;
-                     for (auto band = found; band != projections_.end() && band->index() == projection;
+                     for (auto band = found; band != projections_.end() && (*band)->index() == projection;
                           ++band)
-                       band->append_synapses(source, tick, synapses);
+                       (*band)->append_synapses(source, tick, synapses);
                    });
 }
 
-std::pair<Digest, std::vector<PlasticProjection::StateView>> Learning::save() const {
-  std::vector<PlasticProjection::StateView> states;
+std::pair<Digest, std::vector<ChangingProjection::StateView>> Learning::save() const {
+  std::vector<ChangingProjection::StateView> states;
   states.reserve(projections_.size());
-  for (const PlasticProjection& projection : projections_) states.push_back(projection.save());
+  for (const auto& projection : projections_) states.push_back(projection->save());
   return {written_, std::move(states)};
 }
 
@@ -235,7 +242,7 @@ void Learning::load(State saved, Tick tick) {
   MYELIN_WELL_FORMED(states.size() == projections_.size());
   written_ = written;
   for (std::size_t index = 0; index < states.size(); ++index)
-    projections_[index].load(std::move(states[index]), tick);
+    projections_[index]->load(std::move(states[index]), tick);
 }
 
 Digest Learning::digest(Digest before) const {

@@ -7,7 +7,7 @@
 
 #include "engine/cells/cells.h"
 #include "engine/delivery/partial_sums.h"
-#include "engine/plasticity/plastic_projection.h"
+#include "engine/plasticity/changing_projection.h"
 
 namespace myelin::engine {
 
@@ -18,7 +18,7 @@ class Learning {
            LearntState& learnt, Parallel& parallel);
   bool empty() const { return projections_.empty(); }
 
-  // As in PlasticProjection.
+  // As in ChangingProjection.
   void amend(const ProjectionChange& change, const Amendment& after);
   void restore(std::uint32_t projection, const Amendment& amendment,
                std::span<const std::uint32_t> set_weights);
@@ -41,14 +41,14 @@ class Learning {
   void for_each_synapse(std::uint32_t projection, NeuronRange sources, Tick tick,
                         const std::function<void(std::span<const Synapse>)>& visit) const;
   // Without what LearntState has. Empty if nothing learns.
-  using State = std::pair<Digest, std::vector<PlasticProjection::State>>;
-  std::pair<Digest, std::vector<PlasticProjection::StateView>> save() const;
+  using State = std::pair<Digest, std::vector<ChangingProjection::State>>;
+  std::pair<Digest, std::vector<ChangingProjection::StateView>> save() const;
   // Once the histories are loaded. Throws DecodeError.
   void load(State saved, Tick tick);
   Digest digest(Digest before) const;
 
  private:
-  using Pass = PlasticProjection::Pass;
+  using Pass = ChangingProjection::Pass;
   struct BegunStrip {
     std::pair<std::uint32_t, std::uint32_t> place;  // of its projection, and its own
     std::uint32_t band = 0;
@@ -79,7 +79,7 @@ class Learning {
   StripSums sums_in(Piece& piece, const BegunStrip& wanted) const;
   void visit(std::size_t piece);
 
-  std::deque<PlasticProjection> projections_;  // one for each group of bundles
+  std::vector<std::unique_ptr<ChangingProjection>> projections_;  // one for each group of bundles
   SumSpace::Carries carries_{};
   double own_threads_ = 1;       // as in TargetPart
   std::array<Stage, 3> stages_;  // by pass

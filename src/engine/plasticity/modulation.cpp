@@ -13,65 +13,29 @@ constexpr Tick kNoTurnYet = INT64_MAX;
 
 Modulation::Modulation(const RuleContext& context, Tick depth)
     : spec_(context.plasticity),
-      modulator_(spec_.modulator.value()),
+      modulator_(context),
       least_(context.synapses.least),
       full_(context.synapses.full),
       ages_(depth + 1),
       places_(std::bit_ceil(ages_ + 1)),
-      decay_(spec_.tau_c, places_),
-      all_channels_(modulator_.channels) {
-  NeuronRange slots = context.synapses.shape.targets;
-  if (modulator_.sensor) {
-    const Sensor& sensor = context.model.sensors[*modulator_.sensor];
-    if (sensor.to.module == context.projection.to.module) slots = context.layout.slots_of(sensor.to);
-    all_channels_ = sensor.channels;
-    sample_ = std::ranges::find(context.wiring.sensors, *modulator_.sensor) - context.wiring.sensors.begin();
-    gain_ = sensor.gain;
-  } else {
-    spikes_.emplace(modulator_.from, context.origins_of(modulator_.from), modulator_.delay);
-    level_decay_ = exp(-1 / spec_.tau_n);
-    rise_ = context.steps_in_a_ms() / spec_.tau_n;
-  }
+      decay_(spec_.tau_c, places_) {
   const double unit = context.synapses.unit * context.steps_in_a_ms();  // since levels are by the ms
-  of_level_ = exp_slope(-1 / spec_.tau_c - (spikes_ ? 1 / spec_.tau_n : 0)) / unit;
+  of_level_ = exp_slope(-1 / spec_.tau_c + modulator_.decay_rate()) / unit;
   of_baseline_ = exp_slope(-1 / spec_.tau_c) / unit * spec_.b;
 
-  const std::uint32_t width = slots.size() / all_channels_;
-  channel_of_ = Divider(width);
-  first_channel_ = channel_of_(context.synapses.slots.first - slots.first);
-  kept_ = {slots.first + first_channel_ * width, width};
-  levels_.resize(channel_of_(context.synapses.slots.last - 1 - kept_.first_slot) + 1);
-  falling_.resize(levels_.size());
-  integrals_ = variations_ = std::vector<double>(levels_.size() * places_);
+  falling_.resize(modulator_.levels().size());
+  integrals_ = variations_ = std::vector<double>(modulator_.levels().size() * places_);
   turns_.resize(integrals_.size());
   next_turns_.resize(integrals_.size(), kNoTurnYet);
 }
 
-void Modulation::raise_levels(Tick tick, const Intake& intake) {
-  if (!spikes_) {
-    const std::vector<float>& sample = intake.samples[sample_];
-    MYELIN_CHECK(sample.empty() || sample.size() >= first_channel_ + levels_.size());
-    for (std::size_t index = 0; !sample.empty() && index < levels_.size(); ++index) {
-      levels_[index] = std::clamp(sample[first_channel_ + index] * gain_, limits::kAmplitude.least,
-                                  limits::kAmplitude.most);
-    }
-    return;
-  }
-  for (double& level : levels_) level *= level_decay_;
-  const std::uint32_t width = modulator_.from.size() / modulator_.channels;
-  for (const std::uint32_t source : spikes_->fired(tick - modulator_.delay)) {
-    const std::uint32_t index = source / width - first_channel_;
-    if (index < levels_.size()) levels_[index] += rise_;
-  }
-}
-
 void Modulation::open(Tick tick, const Intake& intake) {
-  raise_levels(tick, intake);
-  for (std::size_t channel = 0; channel < levels_.size(); ++channel) {
+  modulator_.open(tick, intake);
+  for (std::size_t channel = 0; channel < modulator_.levels().size(); ++channel) {
     const auto at = [ring = channel * places_, last = places_ - 1](Tick when) {
       return ring + (when & last);
     };
-    const double integral = levels_[channel] * of_level_ - of_baseline_;
+    const double integral = modulator_.levels()[channel] * of_level_ - of_baseline_;
     const bool turns = integral != 0 && falling_[channel] != (integral < 0);
     if (turns) falling_[channel].flip();
     turns_[at(tick)] = turns_[at(tick - 1)] + (turns ? 1 : 0);
@@ -104,7 +68,7 @@ void Modulation::follow(std::uint32_t slot, Tick from, Tick to, double& weight, 
 void Modulation::tabulate(Tick now, std::vector<DopamineSince>& table) const {
   // Far past any bound, and its products stay numbers.
   const auto narrowed = [](double value) { return static_cast<float>(std::clamp(value, -1e20, 1e20)); };
-  table.resize(levels_.size() * ages_);
+  table.resize(modulator_.levels().size() * ages_);
   DopamineSince* next = table.data();
   for (std::size_t ring = 0; ring < integrals_.size(); ring += places_) {
     for (Tick tick = now; tick > now - ages_; --tick) {
@@ -118,7 +82,7 @@ void Modulation::tabulate(Tick now, std::vector<DopamineSince>& table) const {
 
 void Modulation::tabulate(Tick now, std::span<const double> shares, std::vector<DoublePair>& entries,
                           std::vector<DoublePair>& moments) const {
-  entries.resize(1 + levels_.size() * ages_);
+  entries.resize(1 + modulator_.levels().size() * ages_);
   moments.resize(entries.size());
   for (std::size_t ring = 0, next = 1; ring < integrals_.size(); ring += places_) {
     for (Tick age = ages_; age-- > 0; ++next) {
@@ -132,24 +96,25 @@ void Modulation::tabulate(Tick now, std::span<const double> shares, std::vector<
 
 std::vector<Modulation::Channel> Modulation::save() const {
   std::vector<Channel> saved;
-  for (std::size_t index = 0; index < levels_.size(); ++index) {
+  for (std::size_t index = 0; index < modulator_.levels().size(); ++index) {
     const auto ring = [&](const auto& all) {
       return std::vector(&all[index * places_], &all[index * places_] + places_);
     };
-    saved.push_back({levels_[index], ring(integrals_), ring(variations_), ring(turns_), falling_[index]});
+    saved.push_back(
+        {modulator_.levels()[index], ring(integrals_), ring(variations_), ring(turns_), falling_[index]});
   }
   return saved;
 }
 
 void Modulation::load(const std::vector<Channel>& saved, Tick tick) {
-  MYELIN_WELL_FORMED(saved.size() == levels_.size());
+  MYELIN_WELL_FORMED(saved.size() == modulator_.levels().size());
   for (std::size_t index = 0; index < saved.size(); ++index) {
     const std::size_t ring = index * places_;
     const auto take = [&](const auto& its, auto& all) {
       MYELIN_WELL_FORMED(std::ssize(its) == places_);
       std::ranges::copy(its, &all[ring]);
     };
-    levels_[index] = saved[index].level;
+    modulator_.levels()[index] = saved[index].level;
     falling_[index] = saved[index].falling;
     take(saved[index].integrals, integrals_);
     take(saved[index].variations, variations_);

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "engine/plasticity/decay.h"
-#include "engine/plasticity/rule.h"
+#include "engine/plasticity/modulator_levels.h"
 
 namespace myelin::engine {
 
@@ -50,9 +50,9 @@ class Modulation {
             least_,
             full_};
   }
-  bool has_one_channel() const { return levels_.size() == 1; }
+  bool has_one_channel() const { return modulator_.levels().size() == 1; }
   // Where that of the slot's channel begins.
-  std::size_t ring_of(std::uint32_t slot) const { return channel_of_(slot - kept_.first_slot) * places_; }
+  std::size_t ring_of(std::uint32_t slot) const { return modulator_.channel_of(slot) * places_; }
 
   // For numerics 1: the table of the channels that are kept, whose age 0 is the tick after the open one.
   void tabulate(Tick now, std::vector<DopamineSince>& table) const;
@@ -63,15 +63,14 @@ class Modulation {
                 std::vector<DoublePair>& moments) const;
   const Decay& decay() const { return decay_; }
   std::uint32_t ages() const { return ages_; }
-  Channels channels() const { return kept_; }
-  std::uint32_t all_channels() const { return all_channels_; }
+  Channels channels() const { return modulator_.channels(); }
+  std::uint32_t all_channels() const { return modulator_.all_channels(); }
 
  private:
   std::size_t place_of(Tick tick) const { return tick & (places_ - 1); }
-  void raise_levels(Tick tick, const Intake& intake);
 
   const Plasticity& spec_;
-  const Modulator& modulator_;
+  ModulatorLevels modulator_;
   const double least_;
   const double full_;
   const std::uint32_t ages_;
@@ -80,17 +79,7 @@ class Modulation {
   // A tick's integral for a level of 1, and for the baseline, in the weights' unit.
   double of_level_ = 0;
   double of_baseline_ = 0;
-  double level_decay_ = 1;
-  double rise_ = 0;  // of the level, at a spike
-  std::optional<SpikeFeed> spikes_;
-  std::size_t sample_ = 0;  // which of a tick's, without spikes
-  double gain_ = 0;
-  std::uint32_t all_channels_;
-  std::uint32_t first_channel_ = 0;  // that is kept
-  Channels kept_;
-  Divider channel_of_{1};
   // As in Channel and Past.
-  std::vector<double> levels_;
   std::vector<bool> falling_;
   std::vector<double> integrals_;
   std::vector<double> variations_;

@@ -22,14 +22,6 @@ std::unique_ptr<PlasticityRule> rule_for(const RuleContext& context) {
   return kRules.at(static_cast<std::size_t>(context.plasticity.rule))(context);
 }
 
-Plasticity in_steps(Plasticity plasticity, std::uint32_t steps) {
-  using P = Plasticity;
-  for (const auto time : {&P::tau_plus, &P::tau_minus, &P::tau_c, &P::tau_n, &P::onset, &P::peak, &P::tau_rec,
-                          &P::tau_facil, &P::tau_psc})
-    plasticity.*time *= steps;
-  return plasticity;
-}
-
 }  // namespace
 
 struct PlasticProjection::Scratch {
@@ -47,21 +39,10 @@ struct PlasticProjection::Scratch {
 
 PlasticProjection::PlasticProjection(const TargetPart& part, std::uint32_t index,
                                      std::span<const Bundle> bundles, Parallel& parallel)
-    : index_(index),
-      spec_(in_steps(part.model.projections[index].plasticity.value(), part.layout.module().steps)),
+    : ChangingProjection(part, index, bundles, parallel),
       sets_floats_(part.numerics >= 4 && !spec_.changes_weights()),
-      synapses_(part.model.projections[index], bundles, part.layout, part.numerics, part.threads, parallel),
       rule_(rule_for(context(part))),
-      visits_(context(part), *rule_) {
-  const Group own = clipped(part.model.projections[index].to, part.layout.own_neurons());
-  needs_preview_ = feels_input_at_once(part.model, own);
-  // Of the whole projection, so that its events are counted in the same tick however it is split. A run
-  // of numerics 1 must go on counting as it began.
-  const Group& counted = part.numerics == 1 ? own : part.model.projections[index].to;
-  has_late_targets_ = std::ranges::any_of(counted.ranges, [&](NeuronRange range) {
-    return responds_next_tick(population_of(part.model.modules[own.module], range.first).cell);
-  });
-}
+      visits_(context(part), *rule_) {}
 
 void PlasticProjection::share_with(LearntState& learnt) {
   if (!spec_.changes_each_synapse()) return;
@@ -145,8 +126,8 @@ void PlasticProjection::begin(Pass pass, Tick tick, bool sending) {
   const bool learns = pass == Pass::kLearning;
   if (!learns && !changes_.empty()) restore(Amendment(changes_.back().second));
   stores_ = learns && spec_.changes_each_synapse() && !(amendment_.frozen && uses_kernel());
-  sends_ = sending && (learns ? has_late_targets_ : needs_preview_);
-  counts_ = learns == has_late_targets_;
+  sends_ = sending && sends_in(pass);
+  counts_ = counts_in(pass);
   rows_ = 0;
   if (!stores_ && !sends_) return;
   plan_ = &plan(learns ? tick - 1 : tick);
@@ -157,11 +138,6 @@ void PlasticProjection::begin(Pass pass, Tick tick, bool sending) {
   plan_->terms.rule = ScalingTerms{};
   plan_->terms.records = nullptr;
   for (RowTerms& row : plan_->terms.rows) row.scale = 1;
-}
-
-double PlasticProjection::subrow_size(std::uint32_t strip) const {
-  const Bundle& shape = synapses_.shape;
-  return shape.degree / shape.rows_per_source * synapses_.slots_of_strip(strip).size() / shape.targets.size();
 }
 
 Load PlasticProjection::load_of(std::uint32_t strip) const {

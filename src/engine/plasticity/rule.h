@@ -59,6 +59,7 @@ struct TargetPart {
   InputChannels::Origin own;
   std::function<std::vector<InputChannels::Origin>(const Group&)> origins_of;
   double threads = 1;  // that are likely to work on it at once
+  bool fails_unless_finite = true;
 };
 
 // What a rule is built from.

@@ -6,31 +6,13 @@
 #include "engine/plasticity/working_copy.h"
 
 namespace myelin::engine {
-namespace {
-
-// In the order of their places, and without weights.
-void append_ends(const PlasticSynapses& synapses, NeuronId source, std::vector<Synapse>& listed) {
-  const Bundle& shape = synapses.shape;
-  for (std::uint32_t later = 0; later < shape.rows_per_source; ++later) {
-    for (std::uint32_t strip = 0; strip < synapses.strips; ++strip) {
-      const Subrow subrow = synapses.subrow(source * shape.rows_per_source + later, strip);
-      const NeuronId first_target = synapses.slots_of_strip(strip).first - shape.targets.first;
-      for (std::uint32_t place = subrow.first; place < subrow.first + subrow.size; ++place)
-        listed.push_back({source, first_target + synapses.target(place), 0,
-                          static_cast<std::uint16_t>(shape.min_delay + later)});
-    }
-  }
-}
-
-}  // namespace
-
 std::uint32_t PlasticProjection::amend_floats(NeuronId source, std::vector<Synapse>& listed) {
   // A pair's synapses are counted through all of the projection's bundles.
   listed.clear();
   NeuronRange own;
   for (const PlasticSynapses* group : groups_) {
     const auto before = static_cast<std::uint32_t>(listed.size());
-    append_ends(*group, source, listed);
+    group->append_ends(source, listed);
     if (group == &synapses_) own = {before, static_cast<std::uint32_t>(listed.size())};
   }
   const std::uint32_t first_row = source * synapses_.shape.rows_per_source;

@@ -21,9 +21,11 @@ class SpikeFeed {
   }
 
   // In order, once for each spike, and counting within the group. It lasts until the next call.
-  std::span<const std::uint32_t> fired(Tick tick) {
+  std::span<const std::uint32_t> fired(Tick tick) { return fired_among(tick, {0, group_.size()}); }
+  // The same for some members.
+  std::span<const std::uint32_t> fired_among(Tick tick, NeuronRange wanted) {
     members_.clear();
-    append_past(tick, {0, group_.size()}, members_);
+    append_past(tick, wanted, members_);
     return members_;
   }
   // The same for some members, whose last tick is not in the histories yet. It lasts until the thread's next

@@ -32,9 +32,10 @@ Bundle shape_of(std::span<const Bundle> bundles, const SlotLayout& layout, Neuro
 
 // Wide strips have long subrows, which use memory and vectors well, but their targets' records must stay in
 // cache. Each thread should have a strip of its own, since threads that share one each need sums for all of
-// it.
-std::uint32_t strips_to_join(const Bundle& shape, double threads) {
+// it. An own rule has more for each target, and saves it by strip, so threads have no say there.
+std::uint32_t strips_to_join(const Projection& projection, const Bundle& shape, double threads) {
   constexpr std::uint32_t kWidest = 65'536;
+  if (projection.plasticity.value().own) return std::max(kWidestBand / shape.strip_width, 1U);
   const auto for_each_thread = static_cast<std::uint32_t>(shape.strips / std::max(threads, 1.0));
   return std::max(std::min(kWidest / shape.strip_width, for_each_thread), 1U);
 }
@@ -51,7 +52,7 @@ bool had_narrow_weights(const Projection& projection) {
 }
 
 double largest_weight(const Plasticity& plasticity, std::span<const Bundle> bundles) {
-  if (plasticity.changes_weights()) return std::abs(plasticity.w_max);
+  if (plasticity.changes_weights() && !plasticity.own) return std::abs(plasticity.w_max);
   double largest = limits::kLeastWeightBound;
   for (const Bundle& bundle : bundles)
     largest = std::max(largest, std::ldexp(bundle.weights.largest, bundle.weights.exponent));
@@ -81,7 +82,7 @@ void list_synapses(std::span<const Bundle> bundles, const Bundle& shape, NeuronR
         if (slot < slots.first || slot >= slots.last) continue;
         const std::size_t row = std::size_t{source} * shape.rows_per_source + synapse.delay - shape.min_delay;
         const std::uint32_t strip = strip_of(slot) - shape.first_strip;
-        visit(row * shape.strips + strip, strip, slot, std::abs(synapse.weight));
+        visit(row * shape.strips + strip, strip, slot, synapse.weight);
       }
     }
   });
@@ -114,7 +115,7 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
     : shape(shape_of(bundles, layout, layout.own_among(bundles.front().targets))),
       own_slots(layout.own_among(shape.targets)),
       slots(hull(shape.slots_of_strip(0), shape.slots_of_strip(shape.strips - 1))),
-      joined(strips_to_join(shape, threads)),
+      joined(strips_to_join(projection, shape, threads)),
       strips((shape.strips - 1) / joined + 1),
       precision(numerics),
       starts(std::size_t{shape.rows()} * strips + 1) {
@@ -136,9 +137,10 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
   std::vector<std::uint32_t> unjoined(joined > 1 ? subrows : 0);
   std::uint32_t* const next = joined > 1 ? unjoined.data() : starts.data() + 1;
   const Bundle& first = bundles.front();
-  const NeuronRange kept = can_be_redrawn(first) ? slots : own_slots;
+  const bool keeps_whole_strips = can_be_redrawn(first) && !plasticity.own;
+  const NeuronRange kept = keeps_whole_strips ? slots : own_slots;
   // A banded bundle's table has another order, and may have narrower strips.
-  if (can_be_redrawn(first) && !first.is_banded()) {
+  if (keeps_whole_strips && !first.is_banded()) {
     for (std::size_t subrow = 0; subrow < subrows; ++subrow)
       next[subrow] = first.subrows.size(subrow / shape.strips, subrow % shape.strips);
   } else {
@@ -154,7 +156,8 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
   targets = Buffer<std::uint16_t>(count);
   if (shape.strip_width > UINT16_MAX + 1) far_targets = Buffer<std::uint8_t>(count);
   if (are_narrow()) narrow_weights = Buffer<std::uint16_t>(count);
-  if (!are_narrow()) wide_weights = Buffer<std::uint32_t>(count);
+  if (plasticity.own) signed_weights = Buffer<double>(count);
+  if (!are_narrow() && !plasticity.own) wide_weights = Buffer<std::uint32_t>(count);
   if (has_eligibilities) eligibilities = Buffer<std::uint8_t>(count * precision.width());
   list_synapses(bundles, shape, kept, parallel,
                 [&](std::size_t subrow, std::uint32_t strip, std::uint32_t slot, float weight) {
@@ -162,7 +165,8 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
                   const std::uint32_t target = slot - slots_of_strip(strip / joined).first;
                   targets[place] = target;
                   if (has_far_targets()) far_targets[place] = target >> 16U;
-                  set_nearest(place, weight / unit);
+                  plasticity.own ? void(signed_weights[place] = weight)
+                                 : set_nearest(place, std::abs(weight) / unit);
                 });
   for (std::size_t row = 0; joined > 1 && row < shape.rows(); ++row) {
     for (std::uint32_t strip = 1; strip <= strips; ++strip)
@@ -174,6 +178,31 @@ void PlasticSynapses::list_targets(const Subrow& subrow, std::vector<std::uint32
   const std::uint32_t first_slot = slots_of_strip(subrow.strip).first;
   listed.resize(subrow.size);
   for (std::uint32_t place = subrow.first; std::uint32_t& slot : listed) slot = first_slot + target(place++);
+}
+
+void PlasticSynapses::append_ends(NeuronId source, std::vector<Synapse>& listed) const {
+  for (std::uint32_t later = 0; later < shape.rows_per_source; ++later) {
+    for (std::uint32_t strip = 0; strip < strips; ++strip) {
+      const Subrow some = subrow(source * shape.rows_per_source + later, strip);
+      const NeuronId first_target = slots_of_strip(strip).first - shape.targets.first;
+      for (std::uint32_t place = some.first; place < some.first + some.size; ++place)
+        listed.push_back(
+            {source, first_target + target(place), 0, static_cast<std::uint16_t>(shape.min_delay + later)});
+    }
+  }
+}
+
+void PlasticSynapses::for_each_with_twins(
+    const std::function<void(std::uint32_t, std::uint32_t, NeuronId, std::uint32_t)>& visit) const {
+  std::vector<std::uint32_t> listed;
+  std::vector<std::uint32_t> preceding(slots.size());
+  for (std::size_t next = 0; next + 1 < starts.size(); ++next) {
+    const Subrow some = subrow(next / strips, next % strips);
+    list_targets(some, listed);
+    for (std::uint32_t place = some.first; const std::uint32_t slot : listed)
+      visit(place++, some.row, slot - shape.targets.first, preceding[slot - slots.first]++);
+    for (const std::uint32_t slot : listed) preceding[slot - slots.first] = 0;
+  }
 }
 
 }  // namespace myelin::engine

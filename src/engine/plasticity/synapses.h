@@ -1,6 +1,7 @@
 // A plastic projection's synapses: those that it would have if it were static, with a weight kept for each.
 #pragma once
 
+#include "engine/engine.h"
 #include "engine/plasticity/precision.h"
 #include "engine/prefetch.h"
 #include "engine/wiring/bundle.h"
@@ -56,6 +57,7 @@ struct PlasticSynapses {
   Buffer<std::uint16_t> narrow_weights;  // only under numerics 1
   Buffer<std::uint32_t> wide_weights;    // instead; the bits of floats in set_weights.cpp
   Buffer<std::uint8_t> eligibilities;    // under dopamine
+  Buffer<double> signed_weights;         // in place of the others under an own rule, until that takes them
 
   std::uint32_t size() const { return starts[starts.size() - 1]; }
   bool are_narrow() const { return full == UINT16_MAX; }
@@ -109,6 +111,11 @@ struct PlasticSynapses {
   }
   // Overwrites `listed` with the slots of the subrow's targets.
   void list_targets(const Subrow& subrow, std::vector<std::uint32_t>& listed) const;
+  // A source's synapses in the order of their places, and without weights.
+  void append_ends(NeuronId source, std::vector<Synapse>& listed) const;
+  // Calls visit(place, row, target, preceding) for each, with how many of its row before it have its target.
+  void for_each_with_twins(
+      const std::function<void(std::uint32_t, std::uint32_t, NeuronId, std::uint32_t)>& visit) const;
 };
 
 // A weight is rounded down after a random fraction is added, so that on average no change is lost. That

@@ -103,19 +103,12 @@ Buffer<float> draw_for_synapses(const RuleContext& context, double Plasticity::*
   const Quad root = weight_key(context.model, &context.projection - context.model.projections.data(),
                                Purpose::kSynapseParameter)
                         .draw({static_cast<std::uint32_t>(parameter - parameters.begin()), 0, 0, 0});
-  std::vector<std::uint32_t> slots;
-  std::vector<std::uint32_t> preceding(synapses.slots.size());
-  for (std::size_t next = 0; next + 1 < synapses.starts.size(); ++next) {
-    const Subrow subrow = synapses.subrow(next / synapses.strips, next % synapses.strips);
-    synapses.list_targets(subrow, slots);
-    for (std::uint32_t place = subrow.first; const std::uint32_t slot : slots) {
-      const Key key({root[0] ^ subrow.row, root[1] ^ (slot - synapses.shape.targets.first),
-                     root[2] ^ preceding[slot - synapses.slots.first]++, root[3]});
-      values[place++] = static_cast<float>(
-          std::clamp(draw_values(drawn->second, key, 1)[0], parameter->bounds.least, parameter->bounds.most));
-    }
-    for (const std::uint32_t slot : slots) preceding[slot - synapses.slots.first] = 0;
-  }
+  synapses.for_each_with_twins(
+      [&](std::uint32_t place, std::uint32_t row, NeuronId target, std::uint32_t preceding) {
+        const Key key({root[0] ^ row, root[1] ^ target, root[2] ^ preceding, root[3]});
+        values[place] = static_cast<float>(std::clamp(draw_values(drawn->second, key, 1)[0],
+                                                      parameter->bounds.least, parameter->bounds.most));
+      });
   return values;
 }
 

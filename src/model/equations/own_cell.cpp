@@ -13,25 +13,6 @@
 namespace myelin::equations {
 namespace {
 
-void check_nodes(const OwnCell& cell) {
-  std::set<std::pair<Op, std::uint32_t>> seen;
-  for (NodeIndex id = 0; const auto& [op, operands, index, number] : cell.nodes) {
-    MYELIN_WELL_FORMED(op <= Op::kNoise || op == Op::kWasRefractory ||
-                       (op >= Op::kNegate && op <= Op::kLog10) || (op >= Op::kAdd && op <= Op::kPower) ||
-                       op == Op::kSelect);
-    MYELIN_WELL_FORMED(operands.size() == operand_count(op));
-    for (const NodeIndex operand : operands) MYELIN_WELL_FORMED(operand < id);
-    MYELIN_WELL_FORMED(op != Op::kParameter || index < cell.parameters.size());
-    MYELIN_WELL_FORMED(op != Op::kVariable || index < cell.variables.size());
-    // The methods find a leaf by its node, so there is only one way to write each, and one of each.
-    MYELIN_WELL_FORMED(op == Op::kNumber ? std::isfinite(number) : std::bit_cast<std::uint64_t>(number) == 0);
-    MYELIN_WELL_FORMED(index == 0 || op == Op::kParameter || op == Op::kVariable || op == Op::kUniform ||
-                       op == Op::kNoise);
-    MYELIN_WELL_FORMED(op == Op::kNumber || !operands.empty() || seen.emplace(op, index).second);
-    ++id;
-  }
-}
-
 bool reads_arrivals(const OwnCell& cell, NodeIndex root) {
   std::vector<bool> reads;
   for (const Node& node : std::span(cell.nodes).first(root + 1)) {
@@ -65,11 +46,30 @@ bool shows_arrivals(const OwnCell& cell, std::string_view name) {
   return receives(cell, std::ranges::find(cell.variables, name, &Variable::name) - cell.variables.begin());
 }
 
+void check_nodes(const std::vector<Node>& nodes, std::size_t parameters, std::size_t variables) {
+  std::set<std::pair<Op, std::uint32_t>> seen;
+  for (NodeIndex id = 0; const auto& [op, operands, index, number] : nodes) {
+    MYELIN_WELL_FORMED(op <= Op::kNoise || op == Op::kWasRefractory ||
+                       (op >= Op::kNegate && op <= Op::kLog10) || (op >= Op::kAdd && op <= Op::kPower) ||
+                       op == Op::kSelect);
+    MYELIN_WELL_FORMED(operands.size() == operand_count(op));
+    for (const NodeIndex operand : operands) MYELIN_WELL_FORMED(operand < id);
+    MYELIN_WELL_FORMED(op != Op::kParameter || index < parameters);
+    MYELIN_WELL_FORMED(op != Op::kVariable || index < variables);
+    // The methods find a leaf by its node, so there is only one way to write each, and one of each.
+    MYELIN_WELL_FORMED(op == Op::kNumber ? std::isfinite(number) : std::bit_cast<std::uint64_t>(number) == 0);
+    MYELIN_WELL_FORMED(index == 0 || op == Op::kParameter || op == Op::kVariable || op == Op::kUniform ||
+                       op == Op::kNoise);
+    MYELIN_WELL_FORMED(op == Op::kNumber || !operands.empty() || seen.emplace(op, index).second);
+    ++id;
+  }
+}
+
 void check_decoded(const OwnCell& cell) {
   MYELIN_WELL_FORMED(limits::is_valid_name(cell.name) && cell.nodes.size() <= kMostNodes);
   MYELIN_WELL_FORMED(cell.variables.size() <= kMostVariables && cell.receptors.size() <= kMostReceptors);
   MYELIN_WELL_FORMED(cell.parameters.size() <= kMostNames && cell.expressions.size() <= kMostNames);
-  check_nodes(cell);
+  check_nodes(cell.nodes, cell.parameters.size(), cell.variables.size());
   const Graph graph(cell.nodes);
   const auto check_value = [&](std::optional<NodeIndex> id, Leaves forbidden, bool in_each_step = false) {
     if (!in_each_step || !cell.refractory) forbidden |= leaves(Op::kWasRefractory);

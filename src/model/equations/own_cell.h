@@ -125,7 +125,8 @@ bool takes_arrivals_at_once(const OwnCell& cell);
 // Whether a probe of that variable or expression sees a step's arrivals.
 bool shows_arrivals(const OwnCell& cell, std::string_view name);
 
-// Throws DecodeError.
+// These throw DecodeError.
+void check_nodes(const std::vector<Node>& nodes, std::size_t parameters, std::size_t variables);
 void check_decoded(const OwnCell& cell);
 
 }  // namespace myelin::equations

@@ -60,7 +60,8 @@ struct ByTime : peg::seq<Blanks, peg::one<'/'>, Blanks, peg::keyword<'d', 't'>> 
 struct Derivative : peg::seq<peg::one<'d'>, peg::at<peg::identifier, ByTime>, Differentiated, ByTime> {};
 struct Equals : peg::one<'='> {};
 struct Unless : peg::seq<TAO_PEGTL_KEYWORD("unless"), Blanks, TAO_PEGTL_KEYWORD("refractory")> {};
-struct Flag : peg::sor<Unless, TAO_PEGTL_KEYWORD("constant")> {};
+struct Driven : peg::sor<TAO_PEGTL_KEYWORD("event-driven"), TAO_PEGTL_KEYWORD("clock-driven")> {};
+struct Flag : peg::sor<Unless, Driven, TAO_PEGTL_KEYWORD("constant")> {};
 struct Flags : peg::sor<Flag, peg::seq<peg::one<'('>, Blanks, peg::must<Flag>, Blanks, peg::must<Closing>>> {
 };
 struct Remark : peg::sor<peg::seq<peg::one<'1'>, Blanks, peg::opt<Flags>>, Flags> {};
@@ -152,6 +153,9 @@ void take(Matched<grammar::Becomes> /*rule*/, std::string_view text, Parsed& out
 }
 void take(Matched<grammar::Unless> /*rule*/, std::string_view text, Parsed& out) {
   out.statements.back().unless_refractory = text;
+}
+void take(Matched<grammar::Driven> /*rule*/, std::string_view text, Parsed& out) {
+  out.statements.back().driven = text;
 }
 
 template <class Rule>

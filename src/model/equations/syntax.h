@@ -40,6 +40,7 @@ struct Statement {
   std::string_view sign;  // "=", "+=" and so on, or empty if the name is only declared
   Expression value;
   std::string_view unless_refractory;  // empty if it is not so marked
+  std::string_view driven;             // likewise, for Brian2's event-driven and clock-driven
 };
 
 // All throw TextError.

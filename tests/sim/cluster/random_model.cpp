@@ -234,14 +234,25 @@ std::string random_learning(Random& random, const Model& model, bool lab_timing)
     return name;
   };
   const auto delay = [&] { return random.between(lab_timing ? 2 : 1, 20); };
-  std::string text;
+  std::string text = R"([[synapse]]
+name = 'triplet'
+equations = 'dr/dt = -r/17; do1/dt = -o1/34; do2/dt = -o2/114; dx/dt = (1 - x)/30'
+on_pre = 'post += w*x; x *= 0.8; w = max(w - 0.02*o1, 0); r += 1'
+on_post = 'w = min(w + 0.02*r*o2, 0.4); o1 += 1; o2 += 1'
+initial = { x = 1 }
+[[synapse]]
+name = 'rewarded'
+equations = 'dr/dt = -r/20; dc/dt = -c/100; dw/dt = c*(M - 0.01)'
+on_pre = 'w = clip(w, 0, 0.4); post += w*(rand() < 0.9); r += 1'
+on_post = 'c += 0.001*r'
+)";
   for (auto left = random.between(1, 3); left > 0; --left) {
     const std::string source = any_module();
     const std::string target = any_module();
     const std::string third = any_module();
     const std::string modulator =
         fmt::format("{{ from = '{}.main', delay = {}, channels = 2 }}", third, delay());
-    const std::array<std::string, 4> rules{
+    const std::array<std::string, 6> rules{
         "rule = 'stdp', delay_is = 'axonal', w_max = 0.4, A_plus = 0.1, A_minus = 0.1, mu_plus = 1, mu_minus "
         "= 1",
         "rule = 'dopamine', delay_is = 'dendritic', w_max = 0.4, A_plus = 0.001, A_minus = 0.001, tau_c = "
@@ -249,7 +260,9 @@ std::string random_learning(Random& random, const Model& model, bool lab_timing)
             modulator,
         "rule = 'teacher', w_max = 0.4, A_plus = 0.01, A_minus = 0.005, onset = 5, peak = 20, teacher = " +
             modulator,
-        "rule = 'tsodyks', tau_facil = 50"};
+        "rule = 'tsodyks', tau_facil = 50",
+        "rule = 'triplet'",
+        "rule = 'rewarded', modulator = " + modulator};
     const std::string& rule = random.pick(rules);
     const Tick least = delay();
     text +=

@@ -8,7 +8,7 @@
 
 #include "engine/isa.h"
 #include "model/intervention.h"
-#include "unit/engine/reference_learning.h"
+#include "unit/engine/reference_own_rules.h"
 #include "unit/engine/simulation.h"
 
 namespace myelin::learning_rig {
@@ -45,7 +45,8 @@ inline Model small_network(const std::string& rule, const std::string& keys_of_a
   const char* const drawn = "{normal = [0.5, 0.2]}";
   std::string text = module("a") + keys_of_a + cells(6) +
                      population("third", 4, "SpikeSourcePoisson", "rate = 8") + module("b") + keys_of_b +
-                     cells(12) + drive("a") + drive("b") + probe("b.probed", "gsyn_exc") + reward_for(rule);
+                     cells(12) + drive("a") + drive("b") + probe("b.probed", "gsyn_exc") + reward_for(rule) +
+                     synapse_table_for(rule);
   for (const std::string& projection_text :
        {projection("a", "b", "{fixed_outdegree = 9}", drawn, "{uniform = [1, 3]}"),
         projection("a", "b", "{fixed_total = 60}", 0.5, "{uniform = [2, 40]}"),  // queued, if it were static
@@ -153,7 +154,8 @@ class Recording {
         events.levels[tick * n] = sensor.gain * sample[before * 3 / divided.size()];
     }
     const Plasticity still{.w_max = 1e9};
-    return fate_of(projection.plasticity.value_or(still), initial.weight, events, first_ * n, run.tick() * n);
+    const Plasticity rule = projection.plasticity.value_or(still);
+    return (rule.own ? own_fate_of : fate_of)(rule, initial.weight, events, first_ * n, run.tick() * n);
   }
 
   // Of every so many synapses of all plastic projections, as a share of w_max. Also counts those that have
@@ -165,7 +167,7 @@ class Recording {
       const std::vector<Synapse> before = sorted(synapses_of(model_, index));
       const std::vector<Synapse> now = synapses(index);
       EXPECT_EQ(now.size(), before.size());
-      const double scale = model_.projections[index].plasticity->changes_weights()
+      const double scale = model_.projections[index].plasticity->w_max != 0
                                ? std::abs(model_.projections[index].plasticity->w_max)
                                : 1;
       for (std::size_t place = 0; place < now.size(); place += every) {
@@ -220,7 +222,7 @@ inline Model summing_network(const std::string& rule, int rate = 40, const std::
       population("late", 3, "IF_cond_exp",
                  rest + ", tau_syn_E = 1e12, e_rev_E = 7, cm = 1e4, i_offset = 1e3") +
       population("soon", 3, "IF_curr_delta", rest) + probe("b.late", "gsyn_exc") + probe("b.soon") +
-      reward_for(rule) +
+      reward_for(rule) + synapse_table_for(rule) +
       projection("a.in", "b", "{fixed_outdegree = 8}", "{uniform = [0.3, 0.7]}", "{uniform = [1, 4]}") +
       learns(rule));
 }

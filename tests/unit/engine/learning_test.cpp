@@ -126,14 +126,14 @@ TEST(OlderRuns, CountAPartsEventsInTheTickThatTheyAlwaysDid) {
 // Several strips, of one band and of more, and work for several threads.
 Model large_network(const std::string& rule) {
   const std::string params = "tau_refrac = 1, i_offset = {uniform = [0.5, 0.9]}";
-  return seeded(module("a") + population("in", 300, "SpikeSourcePoisson", "rate = 30") +
-                population("third", 4, "SpikeSourcePoisson", "rate = 8") + module("b") +
-                population("late", 33'000, "IF_curr_exp", params, "v = {uniform = [-65, -50]}") +
-                population("soon", 3000, "IF_curr_delta", params) + reward_for(rule) +
-                projection("a.in", "b", "{fixed_outdegree = 400}", 0.5, "{uniform = [1, 3]}") + learns(rule) +
-                projection("b.late[0:2000]", "b.late[101:32001]", "{fixed_outdegree = 20}", 0.3, 2) +
-                learns(rule) + projection("a.in[0:50]", "b.late", "{probability = 0.01}", 0.3, 4) +
-                learns(rule));
+  return seeded(
+      module("a") + population("in", 300, "SpikeSourcePoisson", "rate = 30") +
+      population("third", 4, "SpikeSourcePoisson", "rate = 8") + module("b") +
+      population("late", 33'000, "IF_curr_exp", params, "v = {uniform = [-65, -50]}") +
+      population("soon", 3000, "IF_curr_delta", params) + reward_for(rule) + synapse_table_for(rule) +
+      projection("a.in", "b", "{fixed_outdegree = 400}", 0.5, "{uniform = [1, 3]}") + learns(rule) +
+      projection("b.late[0:2000]", "b.late[101:32001]", "{fixed_outdegree = 20}", 0.3, 2) + learns(rule) +
+      projection("a.in[0:50]", "b.late", "{probability = 0.01}", 0.3, 4) + learns(rule));
 }
 
 TEST_P(EachRule, HoldsInLargeModules) {

@@ -50,6 +50,8 @@ class PlainSynapse {
         inputs_.push_back(tick);
         add(rule_.a_plus * most_);
         break;
+      case Plasticity::Rule::kOwn:  // see reference_own_rules.h
+        break;
       case Plasticity::Rule::kTsodyks:
         use_ += rule_.u * (1 - use_);
         const Real released = use_ * (1 - active_ - inactive_);
