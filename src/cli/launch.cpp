@@ -73,10 +73,12 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
   }
   run.exact_end = std::ranges::any_of(
       run.sensor_modes, [&](SensorMode mode) { return run.paced || mode != SensorMode::kLive; });
-  // An own cell that becomes NaN past the end must not fail the run.
+  // An own cell or rule that becomes NaN past the end must not fail the run.
   for (const ModuleSpec& module : model.modules) {
     for (const Population& population : module.populations) run.exact_end |= population.own != nullptr;
   }
+  for (const Projection& projection : model.projections)
+    run.exact_end |= projection.plasticity && projection.plasticity->own;
   return run;
 }
 

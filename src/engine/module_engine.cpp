@@ -110,7 +110,8 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
                      numerics_,
                      {&histories_.back(), 1},
                      origins_of,
-                     options.threads * std::min(2 * options.share, 1.0)},
+                     options.threads * std::min(2 * options.share, 1.0),
+                     options.fails_unless_finite},
                     projection, std::exchange(built[index++], {}), learnt_, parallel);
       continue;
     }

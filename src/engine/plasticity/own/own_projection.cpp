@@ -1,4 +1,4 @@
-// The synapses of a projection whose rule the model defines. See journal/own-learning-rules.md.
+// The synapses of a projection whose rule the model defines.
 #include "engine/plasticity/own/own_projection.h"
 
 #include <fmt/format.h>
