@@ -158,10 +158,13 @@ void ArchiveSurvey::receive(Peer from, ByteView bytes) {
   const Envelope envelope = decode_envelope(bytes);
   const auto* content = std::get_if<msg::Archive>(&envelope.message);
   Contact& contact = contacts_[from];
-  if (content == nullptr || contact.down) return;
+  if (content == nullptr) return;
   contact.heard = host_->now();
   archive::Message message = archive::decode_message(content->message);
-  if (auto* catalog = std::get_if<archive::Catalog>(&message)) {
+  auto* catalog = std::get_if<archive::Catalog>(&message);
+  if (contact.down) {
+    contact.back |= catalog != nullptr && !catalog->disk_hangs;
+  } else if (catalog != nullptr) {
     archive::update(contact.catalog, std::move(*catalog));
   } else if (const auto* answer = std::get_if<archive::InventoryAnswer>(&message)) {
     if (envelope.run == run_) contact.inventory = archive::decode_inventory(answer->inventory);
@@ -169,9 +172,14 @@ void ArchiveSurvey::receive(Peer from, ByteView bytes) {
 }
 
 // Where too few machines are left without them, all disks may have stalled for a moment.
-void ArchiveSurvey::settle_hung_disks(bool out_of_time) {
-  const auto sound = [&](const Contact& contact) { return !contact.catalog->disk_hangs && done_(contact); };
-  const bool spare = machines_where(sound) >= enough_;
+bool ArchiveSurvey::settle_hung_disks(bool out_of_time) {
+  std::set<std::uint32_t> sound;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    const Contact& contact = contacts_[node];
+    if (contact.back || (contact.catalog && !contact.catalog->disk_hangs && done_(contact)))
+      sound.insert(nodes_[node].machine);
+  }
+  const bool spare = sound.size() >= enough_;
   std::vector<std::string> awaited;
   bool only_hung_ones = true;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
@@ -185,8 +193,15 @@ void ArchiveSurvey::settle_hung_disks(bool out_of_time) {
       awaited.push_back(nodes_[node].name);
     }
   }
-  if (only_hung_ones && !awaited.empty() && !std::exchange(told_of_wait_, true))
-    fmt::print(stderr, "{}\n", waiting_for_disks(awaited));
+  const bool stalled = only_hung_ones && !awaited.empty();
+  if (stalled && !std::exchange(told_of_wait_, true)) fmt::print(stderr, "{}\n", waiting_for_disks(awaited));
+  return stalled;
+}
+
+void ArchiveSurvey::ask_for_catalog(NodeId node) {
+  const std::optional<archive::Catalog>& known = contacts_[node].catalog;
+  const archive::CatalogRequest request{known ? known->version : 0};
+  host_->send(node, Channel::kUrgent, archive::encode_message(0, request));
 }
 
 Nanos ArchiveSurvey::poll() {
@@ -194,20 +209,22 @@ Nanos ArchiveSurvey::poll() {
   const bool due = now >= ask_at_;
   if (due) ask_at_ = now + kRepeat;
   if (told_of_wait_ && impatient()) deadline_ = now;
-  settle_hung_disks(now >= deadline_);
+  const bool stalled = settle_hung_disks(now >= deadline_);
   bool waiting = false;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     Contact& contact = contacts_[node];
-    if (contact.down || (contact.catalog && done_(contact))) continue;
+    if (contact.down || (contact.catalog && done_(contact))) {
+      // It may have been silent, or its disk stalled, for only a moment.
+      if (stalled && due) ask_for_catalog(node);
+      continue;
+    }
     if (contact.inflow.flows(*host_, node)) contact.heard = now;
     if (now > contact.heard + kSurveySilence) disconnected(node);
     waiting |= !contact.down;
     if (!due || contact.down) continue;
     host_->send(node, Channel::kUrgent, request_);
     // Its answer shows that the node is still at work.
-    if (contact.catalog)
-      host_->send(node, Channel::kUrgent,
-                  archive::encode_message(0, archive::CatalogRequest{contact.catalog->version}));
+    if (contact.catalog) ask_for_catalog(node);
   }
   if (!waiting || now >= deadline_) host_->stop();
   return ask_at_;

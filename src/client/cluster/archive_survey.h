@@ -37,6 +37,7 @@ class ArchiveSurvey : Actor {
     std::optional<archive::Inventory> inventory;
     Nanos heard = 0;
     bool down = false;
+    bool back = false;  // it still counts as down, since callers have gone by that, but its disk answers
     Inflow inflow;
   };
   using Test = std::function<bool(const Contact&)>;
@@ -44,7 +45,9 @@ class ArchiveSurvey : Actor {
   void ask(RunId run, const archive::Message& request, Test done, Nanos patience);
   std::vector<std::string> names_where(const Test& test) const;
   std::size_t machines_where(const Test& test) const;
-  void settle_hung_disks(bool out_of_time);
+  // Whether only such disks are awaited.
+  bool settle_hung_disks(bool out_of_time);
+  void ask_for_catalog(NodeId node);
   void receive(Peer from, ByteView bytes) override;
   void disconnected(Peer peer) override { contacts_[peer] = {.down = true}; }
   Nanos poll() override;

@@ -2,6 +2,7 @@
 
 import signal
 
+import pytest
 from bad_disks import SYNCS, inject
 from commands import ENDLESS, attempt, await_verified, begin, finish, run_id, saved_if_any, within
 from harness import PATIENCE_S, wait_until
@@ -51,6 +52,24 @@ def test_a_hung_read_of_an_earlier_run_leaves_the_node_in_the_live_one(cli):
     goal = cli.status("live")["saved_ticks"] + 3000
     with promise():
         assert within(PATIENCE_S, lambda: saved_if_any(cli, "live") > goal)
+
+
+@pytest.mark.parametrize("fault", ["away", "stalled"])
+def test_a_wait_for_a_hung_disk_ends_when_another_node_is_well_again(cli, fault):
+    lab = with_an_earlier_run(cli, 3)
+    if fault == "away":
+        lab.kill(1)
+    else:
+        stall = hang_disk(lab, 1)
+    hang_disk(lab, 0)
+    runs = begin(cli, "cluster", "runs", lab.file)
+    runs.wait_for("waiting for disks that do not answer: n0")
+    if fault == "away":
+        lab.start(1)
+    else:
+        stall.signal(signal.SIGKILL)
+    with promise():
+        assert "not counted: n0" in finish(runs).stderr
 
 
 def test_verify_waits_for_a_stalled_holder_and_the_stalled_copy_that_the_repair_made(cli):
