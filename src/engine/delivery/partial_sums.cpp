@@ -55,6 +55,12 @@ void SumSpace::note_cleared(const PartialSums& part, std::uint32_t slots) {
   if (use.cleared == part.touched.size()) spare(use.memory.sums.size()).push_back(std::move(use.memory));
 }
 
+void SumSpace::spill(const PartialSums& from, PartialSums& to) {
+  to.touched = hull(to.touched, from.touched);
+  join_sums(from.touched, view_of(from), view_of(to), to.carries);
+  note_cleared(from, from.touched.size());
+}
+
 void SumSpace::fold(std::span<const PartialSums* const> parts, NeuronRange slots, float unit,
                     std::span<const Inlet> inlets, Carries adding) {
   const auto reached = [&](const PartialSums* part) { return overlap(part->touched, slots); };

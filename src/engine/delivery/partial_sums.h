@@ -39,6 +39,8 @@ class SumSpace {
   PartialSums& open(std::uint32_t channel, NeuronRange slots, bool is_short = false);
   // For sums that have stayed untouched.
   void drop(const PartialSums& part) { note_cleared(part, 0); }
+  // Adds its own sums to others of its own, which are not short, and ends them.
+  void spill(const PartialSums& from, PartialSums& to);
   // For its own sums that nothing will read again, and that have not been folded.
   void release(const PartialSums& part) { release(uses_[part.index]); }
   // Joins a channel's `parts`, of any threads, in some slots of one band, and adds them to each inlet.

@@ -10,6 +10,8 @@ class ShortPlan {
  public:
   // Of the sums' unit over their channel's. With more, a sum would not fit 31 bits of the latter.
   static constexpr int kMostShift = 15;
+  // Fewer sums are full before they have repaid their start.
+  static constexpr std::uint32_t kFewestSlots = 256;
 
   // How many of a strip's `rows` there is room for, if their weights are shifted up so far. It takes them.
   std::uint32_t take(const Bundle& bundle, int shift, std::uint32_t rows) {

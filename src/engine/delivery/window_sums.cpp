@@ -25,23 +25,24 @@ class Delivery::Summer {
     const Strip& strip = window_.strips[index];
     const Inflow& inflow = inflow_of(strip);
     if (inflow.bundle.weights.kind == Weights::Kind::kCoarse && inflow.shift <= ShortPlan::kMostShift &&
-        holds(slots_, strip.slots) && strip.slots.first % 2 == 0) {
+        holds(slots_, strip.slots) && strip.slots.first % 2 == 0 &&
+        strip.slots.size() >= ShortPlan::kFewestSlots) {
       workspace_.coarse_rows.emplace_back(index, items);
     } else {
       add_wide(strip, items);
     }
   }
 
-  // Returns the sums that it opened, as a list. Only the first can have 32 bits.
+  // Returns the sums that it opened, as a list: those of 32 bits, and the short ones.
   PartialSums* finish() {
     for (std::span rest(workspace_.coarse_rows); !rest.empty();) add_some_coarse(rest);
-    if (wide_ == nullptr) return shorts_;
+    if (wide_ == nullptr) return short_;
     if (!is_empty(wide_->touched)) {
-      wide_->next = shorts_;
+      wide_->next = short_;
       return wide_;
     }
     workspace_.space.drop(*wide_);
-    return shorts_;
+    return short_;
   }
 
  private:
@@ -78,11 +79,12 @@ class Delivery::Summer {
     return opened;
   }
 
+  PartialSums& wide() { return *(wide_ != nullptr ? wide_ : wide_ = &open(false)); }
+
   void add_wide(const Strip& strip, NeuronRange items) {
     const NeuronRange wanted = overlap(strip.slots, slots_);
     PartialSums* to = wider_sums(wanted);
-    if (to == nullptr && wide_ == nullptr) wide_ = &open(false);
-    if (to == nullptr) to = wide_;
+    if (to == nullptr) to = &wide();
     // First, so that whatever is written is cleared even if this fails.
     const NeuronRange before = std::exchange(to->touched, hull(to->touched, wanted));
     const StripSums sums{to->sums + (std::ptrdiff_t{strip.slots.first} - to->origin), strip.slots.first,
@@ -111,7 +113,7 @@ class Delivery::Summer {
     if (taken.empty()) {  // A single row is too much.
       taken.push_back(rest.front());
       rest = rest.subspan(1);
-    } else if (plan.pays(rest.empty() && wide_ == nullptr && shorts_ == nullptr) && add_short(taken, shift)) {
+    } else if (plan.pays(rest.empty() && wide_ == nullptr && short_ == nullptr) && add_short(taken, shift)) {
       return;
     }
     for (const auto& [index, rows] : taken) add_wide(window_.strips[index], rows);
@@ -126,6 +128,7 @@ class Delivery::Summer {
       all.push_back({inflow.route.subrows(pass_.due[strip.inflow], strip.strip, rows, inflow.shift - shift),
                      strip.slots});
     }
+    if (short_ != nullptr) workspace_.space.spill(*std::exchange(short_, nullptr), wide());
     PartialSums& sums = open(true);
     if (!sum_short(all, sums.sums, sums.origin, upcoming_)) {
       workspace_.space.drop(sums);
@@ -136,7 +139,7 @@ class Delivery::Summer {
       count(window_.strips[taken[at].first], all[at].events);
     }
     sums.shift = shift;
-    sums.next = std::exchange(shorts_, &sums);
+    short_ = &sums;
     return true;
   }
 
@@ -148,7 +151,7 @@ class Delivery::Summer {
   Upcoming& upcoming_;
   std::uint64_t& events_;
   PartialSums* wide_ = nullptr;
-  PartialSums* shorts_ = nullptr;
+  PartialSums* short_ = nullptr;
 };
 
 // For the bands that have `slots`: all of the window's rows, or a portion. Returns the sums that it opened.

@@ -144,6 +144,19 @@ TEST(ShortSums, HoldAVolleyOfAllSources) {
                       integrator("t", 700) + projection("m.s", "m.t", "{fixed_outdegree = 300}", kSpread, 1));
 }
 
+TEST(ShortSums, TakeNoMoreMemoryForALargerVolley) {
+  const Model model = seeded(sources_firing_once(std::vector(30'000, true)) + integrator("t", 16'000) +
+                             projection("m.s", "m.t[0:300]", "{fixed_outdegree = 300}", kSpread, 1));
+  ASSERT_TRUE(is_coarse(model));
+  Serial serial;
+  Lockstep run(model, {}, serial, serial);
+  run.step();
+  const std::size_t before = allocated_bytes();
+  run.step();
+  EXPECT_EQ(run.outputs()[0].synaptic_events, 9'000'000U);
+  EXPECT_LT(allocated_bytes(), before + 500'000);
+}
+
 // Such a volley is light on average, so that nothing foresees the overflow.
 TEST(ShortSums, HoldAVolleyOfTheSourcesOfOneCell) {
   const std::string rest =
@@ -166,7 +179,7 @@ TEST(ShortSums, JoinThoseOfOtherUnitsStripsAndPrecisions) {
                                            {"m.t", 40, "{normal = [0.007, 0.001]}"},
                                            {"m.t[5:30001]", 300, "{normal = [0.03, 0.002]}"},
                                            {"m.t[6:30001]", 300, kSpread},
-                                           {"m.t[9000:9033]", 50, kSpread},
+                                           {"m.t[9000:9333]", 50, kSpread},
                                            {"m.t", 500, "{normal = [0.3, 0.02]}"},
                                            {"m.t[0:20000]", 100, "0.0123457"}})
     rest += projection("m.s", to, fmt::format("{{fixed_outdegree = {}}}", degree), weight, 1);
