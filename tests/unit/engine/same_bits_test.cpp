@@ -376,8 +376,8 @@ TEST(LastInput, IsAddedAsInTheReferenceByEveryCell) {
                projection("a.s", "m.a[10:9003]", "{fixed_outdegree = 100}", normal(-2), 2) +
                projection("a.s[0:3]", "m.c", "{fixed_outdegree = 100}", weight, 1));
     Reference reference(model, 0);
-    std::vector<TickOutput> expected;
-    for (Tick tick = 0; tick < 9; ++tick) expected.push_back(reference.step()[1]);
+    std::vector<TickOutput> expected(9);
+    for (TickOutput& tick : expected) tick = reference.step()[1];
     Serial serial;
     for (unsigned threads = 1; const std::string& set : instruction_sets()) {
       limit_instruction_set(set);
