@@ -82,6 +82,6 @@ def test_a_mistake_is_traced_to_the_call_and_a_nan_fails_the_run(cli):
     ):
         myelin.run(learning_by("w += v_post"), "refused", 10)
     with pytest.raises(
-        myelin.RunError, match='the variable w had become NaN or infinite by tick .* rule "mine"'
+        myelin.RunError, match=r'the variable w had become NaN or infinite by tick .* rule "mine"'
     ):
         myelin.run(learning_by("w = sqrt(-w)"), "failed", 100, threads=1)

@@ -81,7 +81,7 @@ def _learning(rule, plasticity, groups, ends, receptor):
         namespace=rule.get("params", {}),
         method="rk4",
     )
-    # Then clock-driven variables are at the time of a step's spikes when those come, as event-driven ones are.
+    # A step's spikes then find clock-driven variables at their own time, like event-driven ones.
     if synapses.state_updater:
         synapses.state_updater.when = "end"
     if not modulator:
