@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A paced, reduced `lab` on four nodes whose disks hold a fraction of its record.
+"""A run on four nodes whose disks hold a fraction of its record.
 
 Each disk is a tmpfs, so it needs root. Options after `--` go to `myelin run`, and ARCHIVE among them stands
 for a folder on the usual disk. It prints how many times the disks' size the run's two copies are, how long
@@ -11,7 +11,6 @@ import contextlib
 import json
 import shutil
 import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -40,12 +39,9 @@ def measure(arguments: argparse.Namespace, folder: Path, disks: list[Path]) -> N
     def output(*words: str) -> str:
         return subprocess.run([arguments.myelin, *words], cwd=folder, capture_output=True, text=True).stdout
 
-    script = Path(__file__).with_name("make_model.py")
-    model = subprocess.check_output([sys.executable, script, "lab", "--neurons", str(arguments.neurons)])
-    (folder / "lab.toml").write_bytes(model)
     (folder / "ARCHIVE").mkdir()
     options = ["--out", "run", "--cluster", "cluster.toml", "--ticks", str(arguments.ticks), *arguments.run]
-    run = subprocess.Popen([arguments.myelin, "run", "lab.toml", *options], cwd=folder)
+    run = subprocess.Popen([arguments.myelin, "run", arguments.model.resolve(), *options], cwd=folder)
     fullest = 0.0
     while run.poll() is None:
         fullest = max(fullest, *(usage.used / usage.total for usage in map(shutil.disk_usage, disks)))
@@ -60,7 +56,7 @@ def measure(arguments: argparse.Namespace, folder: Path, disks: list[Path]) -> N
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--myelin", default=str(Path(__file__).resolve().parents[1] / "build" / "myelin"))
-    parser.add_argument("--neurons", type=int, default=1000, help="of each module")
+    parser.add_argument("model", type=Path)
     parser.add_argument("--megabytes", type=int, default=8, help="of each disk")
     parser.add_argument("--ticks", type=int, default=600_000)
     parser.add_argument("--port", type=int, default=7600)

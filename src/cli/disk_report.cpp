@@ -27,7 +27,13 @@ void print_disks(const Checked& checked, std::ostream& out) {
   out << fmt::format("\nDisks: all copies of the record take {} a second, or {} a day\n",
                      describe_bytes(disks.bytes_in_a_second),
                      describe_bytes(disks.bytes_in_a_second * kSecondsInADay));
-  if (!disks.first) return;
+  // Local nodes have no folder yet, and those that are down have not said.
+  if (!disks.first) {
+    constexpr double kSomeDisk = 100e9;
+    out << fmt::format("  together they fill {} in {}\n", describe_bytes(kSomeDisk),
+                       describe_ticks(kSomeDisk / disks.bytes_in_a_second * kTicksInASecond));
+    return;
+  }
   out << fmt::format("  {}\n",
                      describe(*disks.first, "the disk of " + checked.nodes[disks.first->node].name));
   if (disks.first->ticks() / kTicksInASecond < kSecondsInADay)

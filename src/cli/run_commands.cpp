@@ -17,6 +17,7 @@
 #include "client/cluster/key_file.h"
 #include "client/cluster/roll_call.h"
 #include "client/folder/archive_files.h"
+#include "client/folder/run_hints.h"
 #include "client/reports/run_status.h"
 #include "launch/feeder.h"
 #include "launch/gathered_run.h"
@@ -29,7 +30,6 @@
 #include "launch/received_folder.h"
 #include "launch/run_log.h"
 #include "launch/supervisor.h"
-#include "launch/this_machine.h"
 #include "model/load.h"
 #include "model/toml_field.h"
 #include "placement/delays.h"
@@ -72,9 +72,6 @@ void check(Arguments& arguments) {
   ClusterFile cluster = choose_nodes(machines);
   const Costs costs = measure_model(setup.model, cluster);
   if (!machines.cluster.empty()) keep_best_nodes(cluster, setup.model, costs, machines);
-  if (machines.cluster.empty()) {
-    for (NodeSpec& node : cluster.nodes) node.free_disk = free_space_at(".");
-  }
   Planning planning = plan_model(setup.model, costs, cluster, machines, true);
   const Checked checked(setup.model, cluster.nodes, machines, std::move(planning),
                         round_trip_of(machines, cluster));

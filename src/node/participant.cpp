@@ -381,6 +381,9 @@ void Participant::repair(const msg::Inspection& found, const archive::Inventory&
   }
   if (found.request.of_logs()) return repair_logs(found, inventory, due);
   std::set<StreamId> intact;
+  if (context_.run->options.archive_replicated) {
+    for (const HeldItems& held : found.archived) intact.insert(held.stream);
+  }
   for (const HeldItems& held : found.held) intact.insert(held.stream);
   if (!intact.contains(kLogStream)) member_.doubt(found.request.entry);
   for (auto& [module, copy] : copies_) {
@@ -411,7 +414,13 @@ void Participant::repair_logs(const msg::Inspection& found, const archive::Inven
   };
   if (found.request.brief) member_.doubt(first_missing(kLogStream, 0));
   for (auto& [module, copy] : copies_) {
-    if (found.request.brief) copy.doubt(first_missing(module, context_.run->options.first_tick));
+    if (found.request.brief && inventory.archived.trouble.empty()) {
+      Tick missing = first_missing(module, context_.run->options.first_tick);
+      while (inventory.holding(module).has_chunk(missing) ||
+             inventory.archived.holds({archive::RepairUnit::Kind::kChunk, module, missing}))
+        missing += kChunkTicks;
+      copy.doubt(missing);
+    }
     if (!inventory.has_lists(module)) copy.doubt(FileId{FileId::Kind::kList, module, 0});
     copy.doubt_pages();
     for (std::uint32_t number = 0; number < context_.run->options.snapshots.size(); ++number) {

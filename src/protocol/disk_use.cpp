@@ -39,12 +39,16 @@ std::string describe_bytes(double bytes) {
   return in_units(bytes, {{1e3, "kB"}, {1e6, "MB"}, {1e9, "GB"}, {1e12, "TB"}});
 }
 
+std::string describe_ticks(double ticks) {
+  return in_units(
+      ticks / kTicksInASecond,
+      {{1, "seconds"}, {60, "minutes"}, {3600, "hours"}, {86'400, "days"}, {31'557'600, "years"}});
+}
+
 std::string describe(const DiskForecast& forecast, std::string_view disk) {
-  const std::string time =
-      in_units(forecast.ticks() / kTicksInASecond,
-               {{1, "seconds"}, {60, "minutes"}, {3600, "hours"}, {86'400, "days"}, {31'557'600, "years"}});
-  return fmt::format("{} is full in {} of ticks: it has {} free, and takes {} a second", disk, time,
-                     describe_bytes(forecast.free), describe_bytes(forecast.growth * kTicksInASecond));
+  return fmt::format("{} is full in {} of ticks: it has {} free, and takes {} a second", disk,
+                     describe_ticks(forecast.ticks()), describe_bytes(forecast.free),
+                     describe_bytes(forecast.growth * kTicksInASecond));
 }
 
 std::string advice_on_room(bool has_archive) {

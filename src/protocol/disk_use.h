@@ -41,6 +41,7 @@ std::optional<DiskForecast> first_to_fill(std::span<const NodeSpec> nodes, std::
 // Such as "the disk of n3 is full in 2.1 hours of ticks: it has 24 GB free, and takes 3.2 MB a second".
 std::string describe(const DiskForecast& forecast, std::string_view disk);
 std::string describe_bytes(double bytes);
+std::string describe_ticks(double ticks);  // as a time
 // What a user can change.
 std::string advice_on_room(bool has_archive);
 

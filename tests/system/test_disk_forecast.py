@@ -4,6 +4,7 @@ import json
 import signal
 
 import pytest
+from cluster import Cluster
 from harness import wait_until
 
 NEVER = 10**12
@@ -17,6 +18,7 @@ population = [
 """
 
 
+@pytest.mark.race
 def test_check_predicts_the_size_of_the_record(myelin):
     model = myelin.write(SOURCES)
     disks = json.loads(myelin("check", model, "--json", "--split", "off").stdout)["disks"]
@@ -24,7 +26,15 @@ def test_check_predicts_the_size_of_the_record(myelin):
     assert "is full" not in myelin("run", model, "--out", "run", "--ticks", 8192, "--pace", "off").stderr
     stored = sum(file.stat().st_size for file in myelin.folder.glob("run/nodes/*/*/record/[0-9]*/*/*"))
     assert disks["bytes_per_s"] == pytest.approx(stored / 8.192, rel=0.1)
-    assert disks["first_full"]["in_ticks"] > 8192
+    assert disks["first_full"] is None
+
+
+@pytest.mark.race
+def test_check_names_the_first_full_disk_of_a_cluster(myelin):
+    Cluster(myelin).start()
+    arguments = ("check", myelin.write(SOURCES), "--cluster", "cluster.toml")
+    assert json.loads(myelin(*arguments, "--json").stdout)["disks"]["first_full"]["in_ticks"] > 8192
+    assert " is full in " in myelin(*arguments).stdout
 
 
 @pytest.mark.race
