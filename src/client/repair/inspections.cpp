@@ -7,7 +7,7 @@
 namespace myelin {
 
 void Inspections::ask(std::vector<NodeId> nodes, msg::Inspect request) {
-  request_ = request;
+  request_ = std::move(request);
   awaited_ = std::move(nodes);
   answers_.clear();
   next_ = 0;
