@@ -151,13 +151,13 @@ void Restorer::begin(const ClusterView& view) {
     names.push_back(view.setup().model.part_name(module));
   }
   subject_ = fmt::format("module{} {}", names.size() == 1 ? "" : "s", fmt::join(names, ", "));
-  const Tick first = view.setup().options.first_tick;
+  const Tick first = first_tick_ = view.setup().options.first_tick;
   const std::string cause = "no node that answers has all of " + subject_;
   news_.push_back(order_.saved > first ? fmt::format("{}, so this command recomputes ticks {} to {}", cause,
                                                      first, order_.saved - 1)
                                        : cause + ", so this command restores the synapse lists");
   called_off_ = false;
-  percent_ = 0;
+  done_ = 0;
   work_ = in_background([this, path = folder_.path(), id = folder_.setup()->id, specs = view.specs()] {
     // It has the nodes that have joined since.
     const RunFolder present = RunFolder::open(path);
@@ -165,7 +165,7 @@ void Restorer::begin(const ClusterView& view) {
     check_memory_to_restore(*present.setup(), order_);
     restore_modules(
         present, renumbered(order_, specs, present.setup()->nodes),
-        [&](std::int64_t done, std::int64_t total) { percent_ = 100 * std::min(done, total) / total; },
+        [&](std::int64_t done, std::int64_t total) { done_ = std::min(done, total); },
         [&] { return called_off_ || interrupted(); });
   });
 }
@@ -174,8 +174,11 @@ void Restorer::end_work(Nanos now) {
   try {
     work_.get();
   } catch (const std::exception& error) {
-    if (called_off_) return news_.push_back(fmt::format("a node has {} after all", subject_));
-    return interrupted() ? void() : fail(error.what(), now);
+    if (!called_off_) return interrupted() ? void() : fail(error.what(), now);
+    // A chunk that this work has stored may be all that was lacking.
+    return news_.push_back(done_ > 0 ? fmt::format("recomputed {} up to tick {}, and the nodes have the rest",
+                                                   subject_, first_tick_ + done_)
+                                     : fmt::format("a node has {} after all", subject_));
   }
   news_.push_back(fmt::format("recomputed {}, with the digests that the run had saved", subject_));
   announced_ = {order_.targets, std::random_device()() | 1U};
@@ -191,7 +194,8 @@ void Restorer::fail(const std::string& cause, Nanos now) {
 }
 
 std::string Restorer::progress() const {
-  return busy() ? fmt::format("recomputing {}: {}%", subject_, percent_.load()) : "";
+  const Tick total = std::max<Tick>(order_.saved - first_tick_, 1);
+  return busy() ? fmt::format("recomputing {}: {}%", subject_, 100 * done_ / total) : "";
 }
 
 }  // namespace myelin

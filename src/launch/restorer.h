@@ -57,12 +57,13 @@ class Restorer {
   std::vector<std::string> news_;
 
   Restoration order_;
+  Tick first_tick_ = 0;
   std::string subject_;  // such as "modules a, b"
   msg::Restoring announced_;
   Nanos announced_at_ = 0;
   std::atomic<bool> called_off_ = false;
-  std::atomic<std::int64_t> percent_ = 0;
-  std::future<void> work_;  // last, since its end waits for the thread
+  std::atomic<std::int64_t> done_ = 0;  // ticks
+  std::future<void> work_;              // last, since its end waits for the thread
 };
 
 }  // namespace myelin

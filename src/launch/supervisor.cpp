@@ -194,8 +194,9 @@ void Supervisor::follow() {
 // Whether the command stays with a run that is over, to recompute what that has lost.
 bool Supervisor::awaits_record() const {
   if (last_.progress.phase != Phase::kFinished || last_.called_off) return false;
+  if (restorer_.computes()) return true;
   // Its nodes may have gone to another run.
-  if (!last_.led && (!restorer_.busy() || looked_at_ > led_at_ + kTimeToReach)) return restorer_.computes();
+  if (!last_.led && (!restorer_.busy() || looked_at_ > led_at_ + kTimeToReach)) return false;
   if (loss_found_at_)
     return restorer_.attends() || restorer_.surveyed_at() < *loss_found_at_ + kTimeToReportLoss;
   // A run that had finished before is resumed for the sake of its record.
