@@ -3,7 +3,7 @@
 BUILD ?= build
 JOBS ?= $(shell nproc)
 # A test in Python takes one core on average, but several while its nodes run in real time.
-PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+PYTEST_JOBS ?= $(shell echo $$(( (3 * $(JOBS) + 5) / 8 )))
 
 VENV := .venv/bin
 find_files = $(sort $(shell find $(wildcard $(1)) -type f \( $(2) \)))

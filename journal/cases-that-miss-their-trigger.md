@@ -6,3 +6,5 @@
 - **Fix:** the other modules are pinned to one pair, so the planner's rule against twins decides all three seats. The case then held 10 times in 10, and found its fault on 0.3.0 three times in three.
 
 **Decision.** A script plants its trigger wherever it can. Where it must win a race, it says so with `hit`, and a miss starts it afresh, up to 12 times. A miss is no verdict, so this hides no fault. Whatever the system owes stays under `need` or `verdict`, which fail at once. Rerunning every failed test was rejected, since it would hide real races.
+
+The cases have since left `make test`, and a miss is a skip: see [the gate](the-gate.md).

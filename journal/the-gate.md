@@ -1,0 +1,55 @@
+# The gate
+
+## The problem
+
+CI refused the fixes of 0.4.0 three times, over five tests. Any one failure refuses everything, and 0.4.0 had added about 300 scripts that race real processes.
+The last of those runs also took 37 minutes, 30 of them in pytest.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Start a script afresh when it misses its trigger, up to 12 times | Tried in 0.4.0. CI then failed on a set-up, which was rightly not tried again |
+| Run a failed test again | Rejected. Each of the three failures that were traced below was a bug of the product, which a second try would have hidden |
+| Fewer tests at once: 8 for 12 | Tried in 0.4.0, and undone. The failures below came at 8 too, and it made CI longer. The two tests that led to it run alone |
+| Sort tests by what decides their outcome | Chosen |
+
+`make test` keeps every test of 0.3.0. `make test-races` has `tests/cases` and three other new tests: one sleeps while `status` asks, one races offers against the clock, and one needs seats and holders to stay where they began.
+A case that misses its trigger is skipped and named. As a failure it would end nearly every `make test-races`, since over 40 scripts take luck, and a failure would then mean nothing.
+The price is that a script which always misses no longer fails. The 15 cases that judge by milliseconds were skipped, and now run one at a time.
+
+One set-up in `make test` still begins afresh: `finished_at_1000`, if a member lost its seat to an outsider before the test proper began. It repeats no verdict.
+
+## Admission
+
+`tools/admit.sh` runs rounds side by side, each in a pytest of its own, so that they are each other's load. A skip counts as a failure, or a test that never meets its trigger would be admitted.
+All the other tests that 0.4.0 added passed 50 of 50, on 32 cores at loads of 30 to 110 from builds and other tests:
+
+| Tests | In a round |
+|---|---|
+| `test_returned_steps.py` | 4 |
+| `test_last_copies.py` | 6 |
+| `test_tried_backups.py`, with its expected failure | 4 |
+| `test_undone_foundings.py` | 1 |
+| `test_reclaim.py`, and the new ones of `test_view.py`, `test_received_folder.py` and `test_drains.py` | 8 |
+| those of models, PyNN, units, ROS topics, the importer and `format-5` | 106 |
+
+## The tests that had failed
+
+| Test | Cause | Afterwards |
+|---|---|---|
+| `test_a_write_to_a_local_disk_that_hangs_is_named` | [a reader's write was not watched](bugs/new-a-readers-write-hangs-unnamed.md) | 50 of 50 |
+| `test_a_hung_read_of_an_earlier_run…` | [a survey never asked a node again](bugs/new-a-survey-waits-for-a-hung-disk-beside-two-sound-ones.md) | 50 of 50 |
+| `test_a_chunk_that_is_damaged_in_every_copy…` | [a recomputing that was called off](bugs/new-a-recomputing-that-ends-early-says-nothing.md) | see there |
+| `test_snapshots_that_wait_for_the_disk…` | [malloc's arenas](bugs/22.1-freed-snapshots.md), mended before | 16 of 16 |
+| `test_reading_five_inputs…`, `test_steps_at_the_same_time…` | [reading ahead](bugs/22.1-five-inputs.md), and the test's own race, both mended before | 16 of 16 |
+| `slow_first_answer_freezes_the_clock` | [a first try at a steady clock](bugs/17.4-the-clock-goes-back.md), which was dropped with that script | `SteadyClock.ASlowFirstAnswerPutsItLittleAhead` |
+
+Repeating a rare failure found only the first. The second passed 228 repeats, and 59 more with paused nodes, and was then traced in minutes from the files of one failure. So keep a failed test's folder.
+
+## What is left
+
+- The 1,800 tests of 0.3.0 were never admitted one by one, and some of them judge by time. Two whole runs at a load of about 100 had two failures by chance between them, both now mended.
+  So "never" is not shown. `make test PYTEST_JOBS=40` looks for the next.
+- About 50 cases in `cells`, `files`, `outside` and `steps` use no clock and no cluster, and could be admitted. A round of them takes 320 s of one core, which was too much for 50 rounds beside the other work.
+- The mended losses in `tests/cases` mostly have no test in `make test` yet.
