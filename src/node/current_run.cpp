@@ -16,6 +16,8 @@ namespace {
 constexpr Nanos kSetupRequestGap = 200 * kMillisecond;
 // For a node that has restarted to hear that its run ended meanwhile.
 constexpr Nanos kTimeToHear = kSecond;
+// For a leader that has lost both other voters to resign, and for its nodes to hear of that.
+constexpr Nanos kTimeToResign = 3 * kSecond;
 // A command's machine may die without closing its connections.
 constexpr Nanos kLongestClaim = 30 * kSecond;
 
@@ -254,9 +256,10 @@ void CurrentRun::receive(OpenRequest request) {
   claim_.reset();
   claim_for(asker);
   request.open.founding = request.open.founding && is_client(asker.peer);
-  join(asker, [identity = identity_, request = std::move(request)](Files& files) {
+  const bool long_away = host_.now() > left_at_ + kTimeToResign;
+  join(asker, [identity = identity_, request = std::move(request), long_away](Files& files) {
     try {
-      return join_opened(files, identity, request.asker.run, request.open, request.generation);
+      return join_opened(files, identity, request.asker.run, request.open, request.generation, long_away);
     } catch (const DiskError& error) {
       return Joined{.disk_error = error.what()};
     }
@@ -381,7 +384,10 @@ void CurrentRun::shelve() {
 }
 
 void CurrentRun::abandon(RunId run) {
-  if (in(run) != nullptr) participant_.reset();
+  if (in(run) != nullptr) {
+    participant_.reset();
+    left_at_ = host_.now();
+  }
   if (absence_.run == run) absence_ = {};
 }
 

@@ -104,8 +104,9 @@ class CurrentRun {
   RunId shelved_ = 0;  // it is over, and left to the repair of stored runs
   bool draining_ = false;
   Nanos joined_at_ = 0;
-  RunId measured_ = 0;    // whose memory the process's peak is
-  bool founder_ = false;  // it joined at the run's launch, and has not restarted
+  Nanos left_at_ = host_.now();  // or the process's start
+  RunId measured_ = 0;           // whose memory the process's peak is
+  bool founder_ = false;         // it joined at the run's launch, and has not restarted
   RefoundingServer refounding_{host_, identity_.threads,
                                std::bind_front(&CurrentRun::leave_for_founding, this),
                                [this] { stored_.forget(); }};

@@ -94,7 +94,7 @@ Setup check_opened(Files& files, const NodeIdentity& identity, RunId run, const 
 }
 
 Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const msg::Open& open,
-                   std::uint32_t generation) {
+                   std::uint32_t generation, bool long_away) {
   Setup setup = check_opened(files, identity, run, open);
   if (must_stand_aside(setup, identity)) return {.declined = {run, setup.generation}};
   if (open.led) undo_half_founding(files, setup);
@@ -104,8 +104,8 @@ Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const 
       own.unknown() || (own.absent() && setup.generation != 0))
     replace_lost_setup(files, setup, open.setup_file);
   // A leader that is not stale has every committed entry, so the node catches up as one that has
-  // lost its log.
-  if (const auto own = open.led ? read_setup(files, run) : std::nullopt;
+  // lost its log. One that has led on without this node for long also has a second voter.
+  if (const auto own = open.led && long_away ? read_setup(files, run) : std::nullopt;
       own && own->generation <= setup.generation)
     set_unreadable_log_aside(files, layout::input_log(run), run);
   enter_generation(files, run, msg::Roster::of(setup));

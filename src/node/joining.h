@@ -28,6 +28,6 @@ Joined join_current(Files& files, const NodeIdentity& identity);
 Setup check_opened(Files& files, const NodeIdentity& identity, RunId run, const msg::Open& open);
 // `generation` is the setup's if the sender knows that its members have its log.
 Joined join_opened(Files& files, const NodeIdentity& identity, RunId run, const msg::Open& open,
-                   std::uint32_t generation);
+                   std::uint32_t generation, bool long_away = false);
 
 }  // namespace myelin

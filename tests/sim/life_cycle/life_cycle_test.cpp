@@ -307,6 +307,28 @@ TEST_P(OldDisks, AFileThatLacksAMemberOfAHaltedRunDoesNotRetireIt) {
   EXPECT_GE(site.stop().saved, saved);
 }
 
+TEST_P(OldDisks, ReadErrorsThatPassCostTwoMembersNoLog) {
+  site.found(100);
+  for (const NodeId machine : {0, 1}) {
+    Disk& disk = world[machine].files();
+    for (const auto& [path, size] : disk.sizes()) disk.unreadable.insert(path);
+    site.start(machine);
+  }
+  world.run_for(10 * kSecond);
+  for (const NodeId machine : {0, 1}) world[machine].files().unreadable.clear();
+  world.run_for(5 * kSecond);
+  save_on(1000);
+}
+
+TEST_P(OldDisks, AMemberWhoseLogStaysUnreadableGetsAnother) {
+  site.found(100);
+  Disk& disk = world[1].files();
+  disk.unreadable = {std::string(layout::kCurrent), layout::input_log(site.folder().id) + "/input.log"};
+  site.start(1);
+  world.run_for(10 * kSecond);
+  EXPECT_EQ(site.verify(), "");
+}
+
 TEST_P(OldDisks, ABackupThatWasResumedReplacesNoOtherLog) {
   site.folder().options.end = 320;
   site.found(320);
