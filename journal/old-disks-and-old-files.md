@@ -51,6 +51,22 @@ The first round trip includes the handshake. It no longer counts for that rule. 
 
 Nothing was changed. The case held in 12 of 12 runs, after 7 of 7 before, and has lost its mark.
 
+## Slips in the simulation
+
+`myelin_sim --commands` had old disks, but no old cluster files, former machines, read errors or crashes between writes. Seeds 51,000,000 and up add them, and end in a `delete` of a halted run.
+Drawn at random, they caught none of three fixes that I took out, in 22 seeds: each loss needs four or five things in order. So three slips set those up, and draw only the details.
+
+| Fix taken out | Seeds that fail |
+|---|---|
+| Nodes keep additions on their disks | 10 of 25 |
+| `delete` needs a known end | 5 of 25 |
+| Those two, and commands ask for the nodes that their file lacks, before the first two had their slips | 7 of 40 |
+
+The sources of 0.3.0 were not tried, since the simulation no longer builds on them.
+
+**It found a loss at once,** in 2 of 118 seeds. Two followers restarted while none of their files could be read. The leader had not yet resigned, so each took its word that two other disks had the log, set its own aside, and wrote an empty one.
+A node now does that only on a word that comes 3 s after it left the log, by when a leader without a second voter has resigned. Bringing the file back was not enough, since the empty log had taken its place.
+
 ## Still open: a lost history under a surviving command
 
 It takes two disks from backups. Having `run` found the log anew whenever a holder is late after a power cut would close it, but `run` would then fail in ordinary outages in which it now waits: a founding gives up after 10 s without a member.

@@ -8,6 +8,16 @@
 
 namespace myelin::sim {
 
+bool RunLife::add_without_restarts() {
+  note("a machine is added without restarts");
+  const std::vector<NodeId> before = site_.listed();
+  for (const NodeId machine : before) {
+    if (has_slips_ && random().chance(0.8)) site_.own_files.try_emplace(machine, before);
+  }
+  site_.add_without_restarts();
+  return site_.listed() != before;
+}
+
 void RunLife::cluster_up() {
   write_cluster_file();
   const auto command = [&] {
@@ -91,11 +101,7 @@ void RunLife::replace_machines() {
     if (random().chance(0.3))
       world_.after(random().spread(1, 3000) * kMillisecond, [this] { shuffle_power(); });
     if (random().chance(0.8)) {
-      note("a machine is added without restarts");
-      for (const NodeId machine : site_.listed()) {
-        if (has_slips_ && random().chance(0.7)) site_.own_files.try_emplace(machine, site_.listed());
-      }
-      site_.add_without_restarts();
+      add_without_restarts();
       cluster_up();
     }
     drain(any_machine());

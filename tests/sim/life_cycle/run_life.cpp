@@ -80,8 +80,8 @@ void RunLife::print_changed_logs() {
 
 void RunLife::live() {
   begin();
-  if (replaces_machines_ && !has_zones_ && random().chance(0.3)) replace_all_undisturbed();
-  for (auto steps = random().between(4, 20); steps > 0; --steps) {
+  if (replaces_machines_ && !has_slips_ && !has_zones_ && random().chance(0.3)) replace_all_undisturbed();
+  for (auto steps = random().between(4, has_slips_ ? 6 : 20); steps > 0; --steps) {
     tend_follower();
     if (has_zones_ && random().chance(0.3)) random().chance(0.5) ? turn_zone_off() : lose_zone();
     if (replaces_machines_ && random().chance(0.25)) replace_machines();
@@ -219,10 +219,7 @@ void RunLife::finish() {
   calm_ = true;
   written_off_ = false;
   turn_all_on();
-  if (has_slips_) {
-    world_.run_for(kSecond);
-    cluster_up();
-  }
+  if (has_slips_) settle_retirements();
   stop_forks();
   const Path folder = any_folder();
   const auto read_all = [&] { return read(folder, given_, false, kUndisturbed); };

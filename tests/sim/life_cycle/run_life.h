@@ -74,16 +74,22 @@ class RunLife {
   // replacements.cpp
   void replace_machines();
   void replace_all_undisturbed();
+  bool add_without_restarts();  // false if no machine is left
   void cluster_up();
   void drain(NodeId machine);
   void put_into_service(NodeId machine);
 
   // slips.cpp
   void slip();
-  void use_old_file();
+  void use_file(const std::vector<NodeId>& machines);
+  std::vector<NodeId> set_going(Tick ticks);
+  void halt_without(NodeId member);
+  void leave_out_those_that_know_most();
+  void set_back_beside_an_added_member();
   void bring_former_machine_back();
   void fail_reads();
   void crash_between_writes(NodeId machine);
+  void settle_retirements();
   void check_nothing_set_aside();
   void delete_in_progress();
 
