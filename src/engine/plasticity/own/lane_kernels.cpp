@@ -51,6 +51,22 @@ bool split_all(std::span<const double> weights, std::uint32_t* bands, std::uint3
   return hn::AllTrue(kDouble, finite);
 }
 
+std::uint32_t keep_all_missed(LaneSpikes from, std::uint32_t count, std::uint32_t last, LaneSpikes to) {
+  std::uint32_t kept = 0;
+  for (std::uint32_t at = 0; at < count; at += kWidth) {
+    const Words spikes = hn::LoadU(kWord, from.spikes + at);
+    const Words spans = hn::LoadU(kWord, from.spans + at);
+    const Mask missed = hn::And(hn::RebindMask(kFloat, hn::Set(kWord, last) - spikes < spans),
+                                hn::FirstN(kFloat, count - at));
+    const auto order = hn::IndicesFromVec(kWord, marked_lanes(missed));
+    hn::StoreU(hn::TableLookupLanes(hn::LoadU(kWord, from.lanes + at), order), kWord, to.lanes + kept);
+    hn::StoreU(hn::TableLookupLanes(spikes, order), kWord, to.spikes + kept);
+    hn::StoreU(hn::TableLookupLanes(spans, order), kWord, to.spans + kept);
+    kept += hn::CountTrue(kFloat, missed);
+  }
+  return kept;
+}
+
 void fill_doubles(double* to, std::size_t count, double value) {
   for (std::size_t at = 0; at < count; at += kDoubles) hn::StoreU(doubles(value), kDouble, to + at);
 }
@@ -73,6 +89,7 @@ namespace myelin::engine {
 
 HWY_EXPORT(inspect_all);
 HWY_EXPORT(split_all);
+HWY_EXPORT(keep_all_missed);
 HWY_EXPORT(fill_doubles);
 HWY_EXPORT(fill_words);
 HWY_EXPORT(widen_all);
@@ -81,6 +98,10 @@ Inspection inspect(std::span<const double> values) { return HWY_DYNAMIC_DISPATCH
 
 bool split_into_bands(std::span<const double> weights, std::uint32_t* bands, std::uint32_t* sizes) {
   return HWY_DYNAMIC_DISPATCH(split_all)(weights, bands, sizes);
+}
+
+std::uint32_t keep_missed(LaneSpikes from, std::uint32_t count, std::uint32_t last, LaneSpikes to) {
+  return HWY_DYNAMIC_DISPATCH(keep_all_missed)(from, count, last, to);
 }
 
 void fill_lanes(double* to, std::size_t count, double value) {

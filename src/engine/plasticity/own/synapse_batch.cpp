@@ -1,10 +1,24 @@
 #include "engine/plasticity/own/synapse_batch.h"
 
-#include <numeric>
-
-#include "engine/plasticity/own/lane_kernels.h"
-
 namespace myelin::engine {
+namespace {
+
+// Calls write(index, place_of(index)). A processor may let no load pass a store whose address it does not know
+// yet, so the places of several are found first.
+[[gnu::always_inline]] inline void scatter(std::size_t count, const auto& place_of, const auto& write) {
+  constexpr std::size_t kAtOnce = 8;
+  std::size_t first = 0;
+  for (; first + kAtOnce <= count; first += kAtOnce) {
+    std::array<decltype(place_of(0)), kAtOnce> places;
+#pragma GCC unroll 8
+    for (std::size_t index = 0; index < kAtOnce; ++index) places[index] = place_of(first + index);
+#pragma GCC unroll 8
+    for (std::size_t index = 0; index < kAtOnce; ++index) write(first + index, places[index]);
+  }
+  for (; first < count; ++first) write(first, place_of(first));
+}
+
+}  // namespace
 
 void BandedSums::open(std::uint32_t band) {
   const StripSums opened = sums_of_(band);
@@ -17,17 +31,21 @@ bool BandedSums::add(const std::uint32_t* targets, std::span<const double> weigh
   std::array<std::uint32_t, kTileSlots> bands;
   std::array<std::uint32_t, kTileSlots> sizes;
   const bool finite = split_into_bands(weights, bands.data(), sizes.data());
-  for (std::size_t lane = 0; lane < weights.size(); ++lane) {
-    const std::uint32_t band = bands[lane];
-    if (sums_[band] == nullptr) [[unlikely]]
-      open(band);
-    // No branch could foresee the weights that are 0.
-    std::uint32_t& sum = sums_[band][targets[lane] & -std::uint32_t{band != 0}];
-    if ((sum += sizes[lane]) > INT32_MAX) [[unlikely]] {
-      sum &= INT32_MAX;
-      carries_[band]->push_back(first_slot_ + targets[lane]);
-    }
-  }
+  scatter(
+      weights.size(),
+      [&](std::size_t lane) {
+        const std::uint32_t band = bands[lane];
+        if (sums_[band] == nullptr) [[unlikely]]
+          open(band);
+        // No branch could foresee the weights that are 0.
+        return sums_[band] + (targets[lane] & -std::uint32_t{band != 0});
+      },
+      [&](std::size_t lane, std::uint32_t* sum) {
+        if ((*sum += sizes[lane]) <= INT32_MAX) [[likely]]
+          return;
+        *sum &= INT32_MAX;
+        carries_[bands[lane]]->push_back(first_slot_ + targets[lane]);
+      });
   return finite;
 }
 
@@ -90,58 +108,57 @@ void SynapseBatch::line_up(Tick tick) const {
     memory_.rings[lane] = terms_.modulator->ring_of(first_slot_ + memory_.targets[lane]);
 }
 
-// It also finds the last round. No branch depends on a record, so that many are fetched at once.
+// Here and for the rounds, nothing but a value depends on what is gathered, so that many loads overlap.
 void SynapseBatch::read_targets(Tick tick, bool with_values) const {
-  const TargetSpikes& spikes = targets_;
-  const Word* const records = spikes.records();
-  const std::size_t words = spikes.record_words();
+  const Word* const records = targets_.records();
+  const std::size_t words = targets_.record_words();
   const std::uint32_t* const targets = memory_.targets.data();
-  const std::uint32_t* const spans = memory_.spans.data();
+  std::uint32_t* const newest = memory_.linked.data();
   std::uint32_t* const record_ages = ages(Side::kTarget);
-  const std::uint32_t last = spikes.first_of(tick) - 1;
-  Missed* next = memory_.missed.data();
-  for (std::uint32_t first = 0; first < size_; first += kTileSlots) {
-    const std::uint32_t end = std::min(first + kTileSlots, size_);
-    for (std::uint32_t lane = first; lane < end; ++lane) {
-      auto [spike, since] = records[targets[lane] * words].link;
+  const std::uint32_t last = targets_.first_of(tick) - 1;
+  for (std::size_t first = 0; first < size_; first += kTileSlots) {
+    const std::size_t end = std::min<std::size_t>(first + kTileSlots, size_);
+#pragma GCC unroll 4
+    for (std::size_t lane = first; lane < end; ++lane) {
+      const auto [spike, since] = records[targets[lane] * words].link;
+      newest[lane] = spike;
+      record_ages[lane] = static_cast<std::uint32_t>(tick) - since;
       // One of the visit's own tick comes after it.
       if (static_cast<std::int32_t>(last - spike) < 0) [[unlikely]]
-        spike = spikes.spikes()[(spike & spikes.last_place()) * spikes.spike_words()].link.spike;
-      record_ages[lane] = static_cast<std::uint32_t>(tick) - since;
-      *next = {static_cast<std::uint16_t>(lane), 0, spike};
-      next += last - spike < spans[lane] ? 1 : 0;
+        newest[lane] = targets_.spikes()[(spike & targets_.last_place()) * targets_.spike_words()].link.spike;
     }
     for (std::uint32_t index = 0; with_values && index + 1 < words; ++index) {
       if (!programs_.on_pre.reads_column(Side::kTarget, index)) continue;
       double* const values = column(Side::kTarget, index);
-      for (std::uint32_t lane = first; lane < end; ++lane)
-        values[lane] = records[targets[lane] * words + 1 + index].value;
+#pragma GCC unroll 4
+      for (std::size_t lane = first; lane < end; ++lane) values[lane] = records[targets[lane] * words + 1 + index].value;
     }
   }
-  memory_.round_ends.assign({0, static_cast<std::uint32_t>(next - memory_.missed.data())});
 }
 
-void SynapseBatch::find_earlier_spikes(Tick tick) const {
+void SynapseBatch::find_rounds(Tick tick) const {
   const Word* const spikes = targets_.spikes();
   const std::size_t words = targets_.spike_words();
   const std::uint32_t last_place = targets_.last_place();
   const std::uint32_t last = targets_.first_of(tick) - 1;
-  const std::uint32_t* const spans = memory_.spans.data();
+  std::uint32_t* const linked = memory_.linked.data();
   std::vector<std::uint32_t>& ends = memory_.round_ends;
-  for (std::uint32_t first = 0; first < ends.back();) {
-    const std::uint32_t end = ends.back();
-    memory_.missed.grow(2 * end - first);
-    const std::span<Missed> round(&memory_.missed[first], end - first);
-    Missed* next = &memory_.missed[end];
-    for (Missed& missed : round) {
-      const std::uint16_t lane = missed.lane;
-      const auto [earlier, fired] = spikes[(missed.spike & last_place) * words].link;
-      missed.age = static_cast<std::uint32_t>(tick) - fired;
-      *next = {lane, 0, earlier};
-      next += last - earlier < spans[lane] ? 1 : 0;
+  ends.assign(1, 0);
+  for (std::uint32_t count = size_; count > 0;) {
+    const std::uint32_t first = ends.back();
+    for (Buffer<std::uint32_t>& member : memory_.missed) member.grow(first + count);
+    LaneSpikes later{memory_.lanes.data(), nullptr, memory_.spans.data()};
+    if (ends.size() > 1) later = memory_.missed_from(first - count);
+    const LaneSpikes round = memory_.missed_from(first);
+    count = keep_missed({later.lanes, linked, later.spans}, count, last, round);
+    ends.push_back(first + count);
+    std::uint32_t* const spike_ages = memory_.spike_ages(first);
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < count; ++index) {
+      const auto [earlier, fired] = spikes[(round.spikes[index] & last_place) * words].link;
+      linked[index] = earlier;
+      spike_ages[index] = static_cast<std::uint32_t>(tick) - fired;
     }
-    first = end;
-    ends.push_back(next - memory_.missed.data());
   }
 }
 
@@ -187,32 +204,35 @@ void SynapseBatch::find_earlier_spikes(Tick tick) const {
   }
 }
 
-void SynapseBatch::replay(std::span<const Missed> round, Tick tick) const {
-  const Word* const spikes = targets_.spikes();
+void SynapseBatch::replay(NeuronRange round, Tick tick) const {
   const std::size_t words = targets_.spike_words();
   const std::uint32_t last_place = targets_.last_place();
-  const Missed* const missed = round.data();
+  const LaneSpikes missed = memory_.missed_from(round.first);
+  const std::uint32_t* const spike_ages = memory_.spike_ages(round.first);
   programs_.on_post.run(
       round.size(),
       [&](const RuleInput& input, NeuronRange indices, double* to) {
         if (input.side != Side::kTarget) {
-          return read(
-              input, indices, tick, 0, [=](std::size_t index) { return missed[index].lane; },
-              [=](std::size_t index) { return missed[index].age; }, to);
+          return read(input, indices, tick, 0, [=](std::size_t index) { return missed.lanes[index]; },
+                      [=](std::size_t index) { return spike_ages[index]; }, to);
         }
-        const Word* const values = spikes + targets_.word_of(input.index);
-        for (std::size_t index = indices.first; index < indices.last; ++index)
-          *to++ = values[(missed[index].spike & last_place) * words].value;
-      },
-      [&](std::uint32_t changed, NeuronRange indices, const double* from) {
-        double* const values = column(Side::kSynapse, changed);
+        const Word* const values = targets_.spikes() + targets_.word_of(input.index);
 #pragma GCC unroll 4
         for (std::size_t index = indices.first; index < indices.last; ++index)
-          values[missed[index].lane] = from[index - indices.first];
+          *to++ = values[(missed.spikes[index] & last_place) * words].value;
+      },
+      [&](std::uint32_t changed, NeuronRange indices, const double* from) {
+        scatter(
+            indices.size(),
+            [values = column(Side::kSynapse, changed), lanes = missed.lanes + indices.first](std::size_t index) {
+              return values + lanes[index];
+            },
+            [=](std::size_t index, double* value) { *value = from[index]; });
       });
   if (programs_.idle.columns().empty()) return;
-  std::uint32_t* const synapse_ages = ages(Side::kSynapse);
-  for (const Missed each : round) synapse_ages[each.lane] = each.age;
+  scatter(
+      round.size(), [&, all = ages(Side::kSynapse)](std::size_t index) { return all + missed.lanes[index]; },
+      [=](std::size_t index, std::uint32_t* age) { *age = spike_ages[index]; });
 }
 
 void SynapseBatch::run_at_end(const RuleProgram& program, Tick tick, std::uint32_t repeat,
@@ -241,11 +261,11 @@ void SynapseBatch::advance(Tick tick, std::uint32_t spikes, BandedSums* sums) {
   if (replays || (spikes > 0 && programs_.on_pre.reads(RuleInput::Kind::kValue, Side::kTarget)))
     read_targets(tick, spikes > 0);
   if (replays) {
-    find_earlier_spikes(tick);
+    find_rounds(tick);
     fill_source_values(programs_.on_post, 0);
     const std::vector<std::uint32_t>& ends = memory_.round_ends;
     for (std::size_t round = ends.size() - 1; round-- > 0;)
-      replay({&memory_.missed[ends[round]], ends[round + 1] - ends[round]}, tick);
+      replay({ends[round], ends[round + 1]}, tick);
   }
   if (spikes == 0) run_at_end(programs_.idle, tick, 0, nullptr);
   for (std::uint32_t repeat = 0; repeat < spikes; ++repeat) {

@@ -5,7 +5,10 @@
 // every lane of every vector has work, and each synapse gets its spikes in order.
 #pragma once
 
+#include <numeric>
+
 #include "engine/plasticity/changing_projection.h"
+#include "engine/plasticity/own/lane_kernels.h"
 #include "engine/plasticity/own/level_history.h"
 #include "engine/plasticity/own/own_synapses.h"
 #include "engine/plasticity/own/source_visits.h"
@@ -71,13 +74,11 @@ class SynapseBatch {
     std::uint32_t place;
     NeuronRange lanes;
   };
-  // A spike that a lane has missed.
-  struct Missed {
-    std::uint16_t lane;
-    std::uint16_t age;
-    std::uint32_t spike;
-  };
   struct Memory {
+    Memory() { std::iota(lanes.data(), &lanes[kStride], 0); }
+    LaneSpikes missed_from(std::uint32_t index) { return {&missed[0][index], &missed[1][index], &missed[2][index]}; }
+    std::uint32_t* spike_ages(std::uint32_t index) { return &missed[3][index]; }
+
     std::vector<Piece> pieces;
     Buffer<double> columns;  // by side, and then by lane
     // By lane. Ages count ticks before the end of the visit.
@@ -87,8 +88,10 @@ class SynapseBatch {
     Buffer<std::uint32_t> spans{kStride};  // how many spikes of all targets its stretch has
     Buffer<std::uint32_t> rings{kStride};
     Buffer<std::uint32_t> places{kStride};
-    // Round after round, the last first.
-    Buffer<Missed> missed{kStride};
+    Buffer<std::uint32_t> lanes{kStride};   // 0, 1, 2 and so on
+    Buffer<std::uint32_t> linked{kStride};  // spikes that records or later spikes lead to
+    // Round after round, the last first: the members of LaneSpikes, and the spikes' ages.
+    std::array<Buffer<std::uint32_t>, 4> missed;
     std::vector<std::uint32_t> round_ends;
   };
 
@@ -99,8 +102,8 @@ class SynapseBatch {
   void fill_source_values(const RuleProgram& program, std::uint32_t set) const;
   void line_up(Tick tick) const;
   void read_targets(Tick tick, bool with_values) const;
-  void find_earlier_spikes(Tick tick) const;
-  void replay(std::span<const Missed> round, Tick tick) const;
+  void find_rounds(Tick tick) const;
+  void replay(NeuronRange round, Tick tick) const;
   // For an event of lane_of(index) that is age_of(index) ticks before `tick`.
   void read(const RuleInput& input, NeuronRange indices, Tick tick, std::uint32_t repeat, const auto& lane_of,
             const auto& age_of, double* to) const;
