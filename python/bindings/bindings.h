@@ -11,7 +11,7 @@
 
 #include "base/default_float_mode.h"
 #include "base/errors.h"
-#include "base/types.h"
+#include "engine/engine.h"
 
 namespace myelin::python {
 
@@ -22,6 +22,14 @@ void bind_model(py::module_& module);
 void bind_readers(py::module_& module);
 void bind_stream(py::module_& module);
 void bind_synapses(py::module_& module);
+void bind_trials(py::module_& module);
+
+// What a run's description has that follows from its model.
+py::dict describe_model(const Model& model);
+// `list` passes the projection's synapses to its argument, and runs without the GIL.
+py::tuple synapse_columns(
+    const Model& model, std::uint32_t projection,
+    const std::function<void(const std::function<void(std::span<const Synapse>)>&)>& list);
 
 // Lets other Python threads run while it lives, and computes as the program does.
 class WithoutGil {

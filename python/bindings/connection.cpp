@@ -3,9 +3,9 @@
 
 #include <thread>
 
-#include "bindings.h"
 #include "client/actuators/actuator_lookup.h"
 #include "client/reports/figures.h"
+#include "interventions.h"
 #include "rover/rover.h"
 #include "stream.h"
 
@@ -20,7 +20,6 @@ struct Link : Connection {
 };
 
 using OpenConnection = Closable<Link>;
-using Sample = py::array_t<float, py::array::c_style | py::array::forcecast>;
 
 // Blames the caller of the package's method.
 void warn(const std::string& warning) {
@@ -39,8 +38,6 @@ OpenConnection open_connection(const RunFolder& folder) {
   return link;
 }
 
-std::vector<float> flat(const Sample& values) { return {values.data(), values.data() + values.size()}; }
-
 // Keeps the GIL: taking it back from a busy thread could cost several ticks.
 Receipt send(const OpenConnection& link, const std::string& sensor, Tick tick, const Sample& values) {
   return link.get()->send(sensor, tick, flat(values));
@@ -48,63 +45,6 @@ Receipt send(const OpenConnection& link, const std::string& sensor, Tick tick, c
 
 void offer(const OpenConnection& link, const std::string& sensor, const Sample& values) {
   link.get()->offer(sensor, flat(values));
-}
-
-using Numbers = py::array_t<double, py::array::c_style | py::array::forcecast>;
-using Indices = std::optional<py::array_t<std::int64_t, py::array::c_style | py::array::forcecast>>;
-
-Group group_of(const Connection& connection, const std::string& name, const Indices& neurons) {
-  const Group group = group_named(connection.setup().model, name);
-  return neurons ? picked(group, {neurons->data(), neurons->data() + neurons->size()}) : group;
-}
-
-// In ticks. A float may have a fraction.
-using Time = std::variant<Tick, double>;
-
-Step steps_in(Time time, std::uint32_t steps) {
-  if (const Tick* tick = std::get_if<Tick>(&time)) {
-    const Tick too_far = limits::kTick / steps + 1;
-    return std::clamp(*tick, -too_far, too_far) * steps;
-  }
-  return step_at(std::get<double>(time), steps);
-}
-
-Receipt intervene_at(Connection& connection, Time time, Intervention change) {
-  const std::uint32_t steps = connection.setup().model.steps_of(change.group);
-  if (const Tick* tick = std::get_if<Tick>(&time)) return connection.intervene(*tick, std::move(change));
-  const Step first = steps_in(time, steps);
-  if (first < 0) throw InputError("a tick cannot be negative");
-  change.step = first % steps;
-  return connection.intervene(first / steps, std::move(change));
-}
-
-Receipt set(const OpenConnection& link, const std::string& group, const Indices& neurons, Time time,
-            const std::map<std::string, Numbers>& values, const std::vector<std::vector<Time>>& spike_ticks) {
-  Intervention change{.group = group_of(*link.get(), group, neurons)};
-  const std::uint32_t steps = link.get()->setup().model.steps_of(change.group);
-  for (const auto& [name, numbers] : values)
-    change.values[name].assign(numbers.data(), numbers.data() + numbers.size());
-  for (const std::vector<Time>& train : spike_ticks) {
-    std::vector<Step>& own = change.spike_ticks.emplace_back();
-    for (const Time spike : train) own.push_back(steps_in(spike, steps));
-  }
-  return intervene_at(*link.get(), time, std::move(change));
-}
-
-Receipt silence(const OpenConnection& link, const std::string& group, const Indices& neurons, Tick tick,
-                std::optional<Tick> until) {
-  return link.get()->intervene(tick, lesion(group_of(*link.get(), group, neurons), tick, until));
-}
-
-using Keys = py::array_t<std::uint64_t, py::array::c_style>;
-
-Receipt change_projection(const OpenConnection& link, std::uint32_t projection, Time time,
-                          std::optional<bool> learning, std::optional<double> scale, const Sample& weights,
-                          const Keys& keys) {
-  return intervene_at(
-      *link.get(), time,
-      set_projection(link.get()->setup().model,
-                     {projection, learning, scale, flat(weights), {keys.data(), keys.data() + keys.size()}}));
 }
 
 StepCall step_call(Tick ticks, const std::map<std::string, Sample>& samples,
@@ -244,8 +184,13 @@ void bind_connection(py::module_& module) {
   py::class_<Receipt>(module, "Receipt").def("done", &Receipt::done).def("result", result);
   py::class_<OpenLookup>(module, "ActuatorLookup").def("at", value_at).def("now", value_now);
   py::class_<StepCall>(module, "StepCall").def(py::init(&step_call));
-  py::class_<OpenConnection>(module, "Connection")
-      .def(py::init(&open_connection))
+  py::class_<OpenConnection> connection(module, "Connection");
+  def_interventions(
+      connection, [](const OpenConnection& link) -> const Model& { return link.get()->setup().model; },
+      [](const OpenConnection& link, TimedIntervention timed) {
+        return link.get()->intervene(timed.tick, std::move(timed.intervention));
+      });
+  connection.def(py::init(&open_connection))
       .def("give_warnings", [](const OpenConnection& link) { link.get()->give_warnings(); })
       .def("give_last_warnings", [](const OpenConnection& link) { link.get()->give_last_warnings(); })
       .def("flush", flush)
@@ -281,9 +226,6 @@ void bind_connection(py::module_& module) {
            [](const OpenConnection& link, const std::string& name) {
              return OpenLookup(link.get()->actuator_lookup(name));
            })
-      .def("set", set)
-      .def("set_projection", change_projection)
-      .def("silence", silence)
       .def("begin_step", begin_step)
       .def("finish_step", finish_step)
       .def("mid_step", [](const OpenConnection& link) { return link.get()->mid_step(); })

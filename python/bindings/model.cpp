@@ -2,10 +2,10 @@
 #include <charconv>
 #include <cmath>
 
-#include "bindings.h"
 #include "client/folder/run_folder.h"
 #include "client/reports/figures.h"
 #include "client/reports/fork_facts.h"
+#include "interventions.h"
 #include "model/cells.h"
 #include "model/intervention.h"
 #include "model/sensor_reach.h"
@@ -65,23 +65,14 @@ py::dict describe_projection(const Projection& projection) {
 }
 
 py::dict describe_run(const RunFolder& folder) {
-  const Model& model = folder.setup()->model;
-  std::vector<Sensor> sensors = model.sensors;
-  std::erase_if(sensors, std::mem_fn(&Sensor::takes_interventions));
   const auto& options = folder.manifest().options;
   const auto started = options.find(kStartedOption);
   return py::dict("started"_a = started == options.end() ? "" : started->second, "id"_a = folder.setup()->id,
-                  "seed"_a = model.seed, "first_tick"_a = folder.setup()->options.first_tick,
+                  "first_tick"_a = folder.setup()->options.first_tick,
                   "paced"_a = folder.setup()->options.paced, "lockstep"_a = folder.setup()->options.lockstep,
-                  "modules"_a = describe_each(model.modules, describe_module),
-                  "projections"_a = describe_each(model.projections, describe_projection),
-                  "sensors"_a = describe_each(sensors, std::bind_front(describe_sensor, std::cref(model))),
-                  "actuators"_a = describe_each(model.actuators, describe_actuator),
-                  "probes"_a = describe_each(model.probes, std::bind_front(describe_probe, std::cref(model))),
-                  "fork"_a = json_text(fork_facts(*folder.setup()), -1));
+                  "fork"_a = json_text(fork_facts(*folder.setup()), -1),
+                  **describe_model(folder.setup()->model));
 }
-
-using Numbers = py::array_t<double, py::array::c_style | py::array::forcecast>;
 
 // Rows of a synapse file. Numbers that are out of place are written too, for the loader to refuse.
 py::bytes synapse_lines(const std::array<Numbers, 4>& columns) {
@@ -136,6 +127,17 @@ bool takes_interventions(const RunFolder& folder) {
 }
 
 }  // namespace
+
+py::dict describe_model(const Model& model) {
+  std::vector<Sensor> sensors = model.sensors;
+  std::erase_if(sensors, std::mem_fn(&Sensor::takes_interventions));
+  return py::dict(
+      "seed"_a = model.seed, "modules"_a = describe_each(model.modules, describe_module),
+      "projections"_a = describe_each(model.projections, describe_projection),
+      "sensors"_a = describe_each(sensors, std::bind_front(describe_sensor, std::cref(model))),
+      "actuators"_a = describe_each(model.actuators, describe_actuator),
+      "probes"_a = describe_each(model.probes, std::bind_front(describe_probe, std::cref(model))));
+}
 
 void bind_model(py::module_& module) {
   module.def("synapse_lines", synapse_lines);

@@ -29,4 +29,5 @@ PYBIND11_MODULE(_core, module) {
   python::bind_connection(module);
   python::bind_readers(module);
   python::bind_synapses(module);
+  python::bind_trials(module);
 }

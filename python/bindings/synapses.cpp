@@ -109,6 +109,11 @@ class ModuleSynapses {
 
 }  // namespace
 
+py::tuple synapse_columns(const Model& model, std::uint32_t projection,
+                          const std::function<void(const VisitSynapses&)>& list) {
+  return without_gil([&] { return Columns(model, model.projections.at(projection), list); }).to_arrays();
+}
+
 void bind_synapses(py::module_& module) {
   module.def("synapses", initial_synapses);
   module.def("synapse_keys", synapse_keys);

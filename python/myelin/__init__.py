@@ -7,6 +7,7 @@ from ._core import VERSION as _VERSION
 from ._core import InputError, RunError
 from .actuators import Actuator
 from .connection import Connection, Receipt, connect
+from .local_trials import Trial, TrialResult, Trials, trials
 from .model import Model, Module, Population
 from .plasticity import dopamine, stdp, teacher, tsodyks
 from .records import ForkInfo, Input, Intervention, Lesion, RunInfo, SpikeBatch, ValueBatch
@@ -49,6 +50,9 @@ __all__ = [
     "SpikeBatch",
     "Stream",
     "Synapses",
+    "Trial",
+    "TrialResult",
+    "Trials",
     "ValueBatch",
     "all_to_all",
     "check",
@@ -74,6 +78,7 @@ __all__ = [
     "stdp",
     "stop",
     "teacher",
+    "trials",
     "tsodyks",
     "uniform",
 ]

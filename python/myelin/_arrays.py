@@ -1,6 +1,7 @@
 """Reads the arrays that a script gives for sensors and interventions, and refuses ambiguous ones."""
 
 import operator
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -45,6 +46,19 @@ def series(sensor: SensorInfo | None, values: Any) -> list[Sample | None] | None
     if any(row is not None and not np.iterable(row) for row in values):
         raise InputError("a list of samples has a sequence or None for each tick, and no single numbers")
     return [None if row is None else sample(sensor, row) for row in values]
+
+
+def same_and_series(
+    sensors: Mapping[str, SensorInfo], samples: Mapping[str, Any] | None
+) -> tuple[dict[str, Sample], dict[str, list[Sample | None]]]:
+    """A step's samples: of the sensors that have one for all its ticks, and of the others."""
+    same, by_tick = {}, {}
+    for name, values in (samples or {}).items():
+        if (each := series(sensors.get(name), values)) is None:
+            same[name] = sample(sensors.get(name), values)
+        else:
+            by_tick[name] = each
+    return same, by_tick
 
 
 def parameter(name: str, values: ArrayLike) -> NDArray[np.float64]:

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import operator
 import os
 import threading
 import time
@@ -18,13 +17,13 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import _arrays, _core
 from ._core import InputError, RunError
+from ._intervening import Intervening
 from ._lesions import Silence, lesions_of
 from ._links import Links, links_to
 from ._waiting import in_slices, in_thread
 from ._weak import WeakBag
 from ._weights import SynapseKeys
 from .actuators import Actuator
-from .model import Group
 from .records import Input, Intervention, Lesion, SpikeBatch, Status, ValueBatch, run_info
 from .rules import Synapses
 from .streams import Stream, WholeOrError
@@ -81,7 +80,7 @@ def _when_written(file: Path) -> int | None:
     return None
 
 
-class Connection:
+class Connection(Intervening[Receipt]):
     """Any thread may use it. Every call that waits releases the GIL and hears Ctrl-C."""
 
     def __init__(self, run: str | os.PathLike[str], *, without: str | Iterable[str] = ()) -> None:
@@ -204,82 +203,14 @@ class Connection:
         """Seconds that this sensor's offers have gone without one being accepted: 0 once the newest is."""
         return self._links.newest().unaccepted_for(sensor)
 
-    def set(
-        self,
-        group: Group | None = None,
-        tick: float | None = None,
-        more: Mapping[str, Any] | None = None,
-        /,
-        *,
-        neurons: ArrayLike | None = None,
-        **params: Any,
-    ) -> Receipt:
-        """Changes parameters, variables or `spike_ticks`, from `tick` plus the module's delay on.
+    def _for_interventions(self) -> _core.Connection:
+        return self._links.for_input()
 
-        Each is a number, or has one for each neuron. `neurons` picks some by their indices in the group,
-        so a parameter of that name goes in the dictionary `more`.
-        A fraction of `tick` names a step within it.
-        """
-        # A cell may have parameters of these names, so they are the arguments only where those are missing.
-        group = params.pop("group", None) if group is None else group
-        tick = params.pop("tick", None) if tick is None else tick
-        if group is None or tick is None or not isinstance(more, Mapping | None):
-            raise InputError("set() takes a group, a tick, and then values by keyword or in a dictionary")
-        params = {**(more or {}), **params}
-        spike_ticks = _arrays.spike_ticks(params.pop("spike_ticks", []))
-        values = {name: _arrays.parameter(name, value) for name, value in params.items()}
-        link = self._links.for_input()
-        return Receipt(
-            link.set(str(group), _arrays.indices(neurons), _arrays.time(tick), values, spike_ticks), self
-        )
+    def _answer(self, receipt: _core.Receipt) -> Receipt:
+        return Receipt(receipt, self)
 
-    def silence(
-        self, group: Group, tick: int, until: int | None = None, *, neurons: ArrayLike | None = None
-    ) -> Receipt:
-        """A lesion: the cells fire no spikes from `tick` to `until`, each plus the module's delay.
-
-        With `until` equal to `tick`, it ends their lesions instead.
-        """
-        end = None if until is None else _arrays.tick(until)
-        link = self._links.for_input()
-        return Receipt(link.silence(str(group), _arrays.indices(neurons), _arrays.tick(tick), end), self)
-
-    def set_projection(
-        self,
-        index: int,
-        tick: float,
-        *,
-        learning: bool | None = None,
-        scale: float | None = None,
-        weights: ArrayLike | None = None,
-        synapses: ArrayLike | None = None,
-    ) -> Receipt:
-        """Changes a projection for the spikes that arrive from `tick` plus its target module's delay on.
-
-        `learning` stops or restarts its rule, and `scale` multiplies its present weights. `weights` is a
-        number, or has one for each row of synapses(), or for each row that `synapses` picks by index.
-        """
-        index, tick = self._projection(index), _arrays.time(tick)
-        if learning not in (None, False, True):
-            raise InputError(f"learning is True or False, not {learning!r}")
-        if scale is not None and len(_arrays.parameter("scale", scale)) != 1:
-            raise InputError("scale is one number for the whole projection: give weights for single synapses")
-        values = _arrays.parameter("weights", [] if weights is None else weights)
-        chosen, keys = _arrays.indices(synapses, "synapses", "projection"), np.empty(0, np.uint64)
-        if weights is None and chosen is not None:
-            raise InputError("synapses goes with weights: learning and scale are for the whole projection")
-        link = self._links.for_input()
-        if weights is not None and (len(values) != 1 or chosen is not None):
-            if index not in self._keys:
-                self._keys[index] = SynapseKeys(self.synapses(index, self.info.first_tick))
-            values, keys = self._keys[index].name(values, chosen)
-        return Receipt(link.set_projection(index, tick, learning, scale, values, keys), self)
-
-    def _projection(self, index: int) -> int:
-        count = len(self.info.projections)
-        if not -count <= operator.index(index) < count:
-            raise InputError(f"there is no projection {index}: the model has {count}")
-        return int(index) % count
+    def _first_synapses(self, projection: int) -> Synapses:
+        return self.synapses(projection, self.info.first_tick)
 
     def step(
         self,
@@ -296,14 +227,7 @@ class Connection:
         A step that raises InputError has supplied nothing. After RunError, the same call again finishes it.
         Without `confirm` it may return before its samples are logged, and a later call raises if one is lost.
         """
-        same: dict[str, _arrays.Sample] = {}
-        series: dict[str, list[_arrays.Sample | None]] = {}
-        values: Any
-        for name, values in (samples or {}).items():
-            if (each := _arrays.series(self._sensors.get(name), values)) is None:
-                same[name] = _arrays.sample(self._sensors.get(name), values)
-            else:
-                series[name] = each
+        same, series = _arrays.same_and_series(self._sensors, samples)
         others = [elsewhere] if isinstance(elsewhere, str) else list(elsewhere)
         with self._stepping:
             return self._step(_core.StepCall(_arrays.tick(n), same, series, others), bool(confirm))

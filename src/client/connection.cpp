@@ -39,23 +39,9 @@ void log_warning(const std::string& warning) {
   std::fputs(fmt::format("myelin: {}\n", warning).c_str(), stderr);
 }
 
-// A value for each channel, where indices belong, would fire the first few channels and no others.
-bool is_frame(const Sensor& sensor, std::span<const float> values) {
-  if (sensor.kind != Sensor::Kind::kSpikes || values.size() != sensor.channels) return false;
-  // With one or two channels, the indices of all look like a frame too.
-  if (std::ranges::adjacent_find(values, std::greater_equal()) == values.end()) return false;
-  return std::ranges::max(values) <= 1 || 2 * std::ranges::count(values, 0) > std::ssize(values);
-}
-
 // Refuses what is certain to have no effect, since a loop seldom reads its receipts.
 void check_sample(const Setup& setup, std::uint32_t sensor, Tick tick, std::span<const float> values) {
-  if (const Sensor& spec = setup.model.sensors[sensor]; is_frame(spec, values)) {
-    throw InputError(
-        fmt::format("sensor {} takes the indices of channels that fire, but this looks like a frame with a "
-                    "value for each: pass ascending indices, or in Python a Boolean mask",
-                    spec.name));
-  }
-  if (const std::string fault = fault_in_sample(setup.model, setup.model.sensors[sensor], values);
+  if (const std::string fault = fault_in_given_sample(setup.model, setup.model.sensors[sensor], values);
       !fault.empty()) {
     throw InputError(fault);
   }

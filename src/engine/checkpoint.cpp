@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "engine/module_engine.h"
 #include "engine/numerics.h"
+#include "engine/own/own_cells.h"
 #include "model/limits.h"
 
 namespace myelin {
@@ -117,6 +118,15 @@ void ModuleEngine::load(ByteView state) {
   delivery_.restore(tick_ * steps_);
   for (SliceInput& input : slice_inputs_) input.restore(tick_ * steps_);
   if (fresh_input_) fresh_input_->restore(tick_ * steps_);
+}
+
+void ModuleEngine::reseed(std::uint64_t seed) {
+  stimuli_.reseed(seed);
+  sources_.reseed(seed);
+  learning_.reseed(seed);
+  for (const CellGroup& group : groups_) {
+    if (group.own) group.own->reseed(seed);
+  }
 }
 
 Digest ModuleEngine::digest_of_band(std::uint32_t band) const {

@@ -108,6 +108,8 @@ class Engine {
   // Goes to a saved state, earlier or later. One without what was learnt leaves that as it is. Throws
   // DecodeError.
   virtual void load(ByteView state) = 0;
+  // From tick 0 on, noise follows this seed in place of the model's reseedings. It is no part of that state.
+  virtual void reseed(std::uint64_t seed) = 0;
   // A hash of that state, the same on every copy.
   virtual Digest digest() const = 0;
 

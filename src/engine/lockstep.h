@@ -44,6 +44,11 @@ class Lockstep {
     });
     tick_ += std::ssize(ticks);
   }
+  // Once every engine has loaded the state with which a run begins.
+  void begin_at(Tick tick) {
+    tick_ = tick;
+    for (std::vector<std::vector<NeuronId>>& ring : sent_) ring.assign(ring.size(), {});
+  }
   Tick stride() const { return stride_; }
 
   std::vector<Digest> digests() {

@@ -44,6 +44,7 @@ class ModuleEngine final : public Engine {
   // In checkpoint.cpp.
   Bytes save_unlearnt(Bytes room) const override;
   void load(ByteView state) override;
+  void reseed(std::uint64_t seed) override;
   Digest digest() const override;
 
  private:

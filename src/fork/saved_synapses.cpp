@@ -32,13 +32,17 @@ void for_each_initial_synapse(Model model, std::uint32_t projection, const Visit
   }
   const Wiring wiring(model);
   Serial serial;
+  for_each_sorted_synapse(*Engine::build(model, wiring, spec.to.module, {}, serial), spec, projection, visit);
+}
+
+void for_each_sorted_synapse(const Engine& engine, const Projection& spec, std::uint32_t projection,
+                             const VisitSynapses& visit) {
   std::vector<Synapse> sorted;
-  Engine::build(model, wiring, spec.to.module, {}, serial)
-      ->for_each_synapse(projection, {0, spec.from.size()}, [&](std::span<const Synapse> rows) {
-        sorted.assign(rows.begin(), rows.end());
-        sort_synapses(sorted);
-        visit(sorted);
-      });
+  engine.for_each_synapse(projection, {0, spec.from.size()}, [&](std::span<const Synapse> rows) {
+    sorted.assign(rows.begin(), rows.end());
+    sort_synapses(sorted);
+    visit(sorted);
+  });
 }
 
 SavedSynapses::SavedSynapses(RunFolder run, std::span<const ModuleId> modules, unsigned threads)

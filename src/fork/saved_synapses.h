@@ -9,6 +9,9 @@ namespace myelin {
 
 // A projection's synapses before the first tick, in the order of SavedSynapses. The model has no parts.
 void for_each_initial_synapse(Model model, std::uint32_t projection, const VisitSynapses& visit);
+// Those of a projection that learns, in the same order, as the engine of a whole module has them now.
+void for_each_sorted_synapse(const Engine& engine, const Projection& spec, std::uint32_t projection,
+                             const VisitSynapses& visit);
 
 class SavedSynapses {
  public:

@@ -38,6 +38,14 @@ std::string fault_in_intervention(const Model& model, const Sensor& sensor, std:
   }
 }
 
+// A value for each channel, where indices belong, would fire the first few channels and no others.
+bool is_frame(const Sensor& sensor, std::span<const float> values) {
+  if (sensor.kind != Sensor::Kind::kSpikes || values.size() != sensor.channels) return false;
+  // With one or two channels, the indices of all look like a frame too.
+  if (std::ranges::adjacent_find(values, std::greater_equal()) == values.end()) return false;
+  return std::ranges::max(values) <= 1 || 2 * std::ranges::count(values, 0) > std::ssize(values);
+}
+
 }  // namespace
 
 std::string fault_in_sample(const Model& model, const Sensor& sensor, std::span<const float> values) {
@@ -48,6 +56,14 @@ std::string fault_in_sample(const Model& model, const Sensor& sensor, std::span<
   }
   const bool finite = std::ranges::all_of(values, [](float value) { return std::isfinite(value); });
   return finite ? "" : "a value is not finite";
+}
+
+std::string fault_in_given_sample(const Model& model, const Sensor& sensor, std::span<const float> values) {
+  if (!is_frame(sensor, values)) return fault_in_sample(model, sensor, values);
+  return fmt::format(
+      "sensor {} takes the indices of channels that fire, but this looks like a frame with a "
+      "value for each: pass ascending indices, or in Python a Boolean mask",
+      sensor.name);
 }
 
 }  // namespace myelin

@@ -27,6 +27,14 @@ class Stimuli {
 
   Selection select(NeuronRange slots) const;
 
+  // As in Engine.
+  void reseed(std::uint64_t seed) {
+    for (Noise& noise : noises_) noise.key.reseed(seed);
+    for (const Current& current : currents_) {
+      if (current.key) current.key->reseed(seed);
+    }
+  }
+
   // One sample for each sensor, or an empty one.
   void hold(const std::vector<std::vector<float>>& samples);
   // The current of every channel of every sensor of currents. It is part of the module's state.

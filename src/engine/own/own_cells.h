@@ -42,6 +42,9 @@ class OwnCells {
 
   bool fails_unless_finite = true;
 
+  // As in Engine.
+  void reseed(std::uint64_t seed) { key_.reseed(seed); }
+
  private:
   struct Probed {
     std::vector<std::uint32_t> indices;
@@ -65,7 +68,7 @@ class OwnCells {
   const equations::OwnCell& cell_;
   const NeuronRange slots_;
   const NeuronId slot_to_neuron_;
-  const NoiseKey key_;
+  NoiseKey key_;
   const equations::StepGraph step_;
   std::optional<std::pair<std::uint32_t, std::uint32_t>>
       faulty_start_;  // an array and slot that began as no number

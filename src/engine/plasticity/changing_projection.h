@@ -79,6 +79,8 @@ class ChangingProjection {
   virtual StateView save() const = 0;
   // Once the histories are loaded. Throws DecodeError.
   virtual void load(State saved, Tick tick) = 0;
+  // As in Engine.
+  virtual void reseed(std::uint64_t /*seed*/) {}
   // For weights that have it already.
   virtual void restore(const Amendment& amendment) = 0;
   // Weights that no rule changes are not in the LearntState. Once some are set, their owner saves them.

@@ -45,6 +45,9 @@ class Learning {
   std::pair<Digest, std::vector<ChangingProjection::StateView>> save() const;
   // Once the histories are loaded. Throws DecodeError.
   void load(State saved, Tick tick);
+  void reseed(std::uint64_t seed) {
+    for (const auto& projection : projections_) projection->reseed(seed);
+  }
   Digest digest(Digest before) const;
 
  private:

@@ -107,7 +107,7 @@ Quad Key::draw(const Quad& counter) const {
 constexpr std::uint32_t kOwnSeed = UINT32_MAX;
 
 NoiseKey::NoiseKey(const Model& model, Purpose purpose, std::uint32_t a, std::uint32_t b)
-    : first_(model.seed, purpose, a, b) {
+    : purpose_(purpose), a_(a), b_(b), first_(model.seed, purpose, a, b) {
   for (const auto [tick, seed] : model.reseedings) later_.emplace_back(tick, Key(seed, purpose, a, b));
 }
 

@@ -52,12 +52,17 @@ class NoiseKey {
   NoiseKey() = default;
   NoiseKey(const Model& model, Purpose purpose, std::uint32_t a, std::uint32_t b = 0);
 
+  // As in Engine.
+  void reseed(std::uint64_t seed) { later_ = {{0, Key(seed, purpose_, a_, b_)}}; }
   const Key& at(Tick tick) const {
     const auto after = std::ranges::upper_bound(later_, tick, {}, &std::pair<Tick, Key>::first);
     return after == later_.begin() ? first_ : std::prev(after)->second;
   }
 
  private:
+  Purpose purpose_{};
+  std::uint32_t a_ = 0;
+  std::uint32_t b_ = 0;
   Key first_;
   std::vector<std::pair<Tick, Key>> later_;
 };

@@ -39,6 +39,7 @@ class WatchedEngine final : public Engine {
     see(output, Cluster::current()->world().now());
   }
 
+  void reseed(std::uint64_t seed) override { engine_->reseed(seed); }
   bool has_rounds() const override { return engine_->has_rounds(); }
   std::size_t slices() const override { return engine_->slices(); }
   bool sends(std::size_t slice) const override { return engine_->sends(slice); }

@@ -78,6 +78,7 @@ class OwnProjection final : public ChangingProjection {
   }
 
   void append_synapses(NeuronId source, Tick tick, std::vector<Synapse>& synapses) const override;
+  void reseed(std::uint64_t seed) override { values_.reseed(seed); }
   StateView save() const override;
   void load(State saved, Tick tick) override;
 

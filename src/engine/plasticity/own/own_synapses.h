@@ -15,6 +15,8 @@ class OwnSynapses {
   // Above 0 and below 1. It follows from the synapse's source, delay and target, from how many synapses with
   // the same three precede it, and from these, so no part needs another's synapses.
   double draw(std::uint32_t place, Tick tick, std::uint32_t index, std::uint32_t repeat) const;
+  // As in Engine.
+  void reseed(std::uint64_t seed) { salts_ = {{0, salt_of(seed)}}; }
 
   std::vector<Buffer<double>> columns;  // the weights first, and each by place
 

@@ -3,8 +3,8 @@
 namespace myelin::engine {
 namespace {
 
-// Calls write(index, place_of(index)). A processor may let no load pass a store whose address it does not know
-// yet, so the places of several are found first.
+// Calls write(index, place_of(index)). A processor may let no load pass a store whose address it does not
+// know yet, so the places of several are found first.
 [[gnu::always_inline]] inline void scatter(std::size_t count, const auto& place_of, const auto& write) {
   constexpr std::size_t kAtOnce = 8;
   std::size_t first = 0;
@@ -131,7 +131,8 @@ void SynapseBatch::read_targets(Tick tick, bool with_values) const {
       if (!programs_.on_pre.reads_column(Side::kTarget, index)) continue;
       double* const values = column(Side::kTarget, index);
 #pragma GCC unroll 4
-      for (std::size_t lane = first; lane < end; ++lane) values[lane] = records[targets[lane] * words + 1 + index].value;
+      for (std::size_t lane = first; lane < end; ++lane)
+        values[lane] = records[targets[lane] * words + 1 + index].value;
     }
   }
 }
@@ -213,8 +214,9 @@ void SynapseBatch::replay(NeuronRange round, Tick tick) const {
       round.size(),
       [&](const RuleInput& input, NeuronRange indices, double* to) {
         if (input.side != Side::kTarget) {
-          return read(input, indices, tick, 0, [=](std::size_t index) { return missed.lanes[index]; },
-                      [=](std::size_t index) { return spike_ages[index]; }, to);
+          return read(
+              input, indices, tick, 0, [=](std::size_t index) { return missed.lanes[index]; },
+              [=](std::size_t index) { return spike_ages[index]; }, to);
         }
         const Word* const values = targets_.spikes() + targets_.word_of(input.index);
 #pragma GCC unroll 4
@@ -224,9 +226,8 @@ void SynapseBatch::replay(NeuronRange round, Tick tick) const {
       [&](std::uint32_t changed, NeuronRange indices, const double* from) {
         scatter(
             indices.size(),
-            [values = column(Side::kSynapse, changed), lanes = missed.lanes + indices.first](std::size_t index) {
-              return values + lanes[index];
-            },
+            [values = column(Side::kSynapse, changed),
+             lanes = missed.lanes + indices.first](std::size_t index) { return values + lanes[index]; },
             [=](std::size_t index, double* value) { *value = from[index]; });
       });
   if (programs_.idle.columns().empty()) return;
@@ -264,8 +265,7 @@ void SynapseBatch::advance(Tick tick, std::uint32_t spikes, BandedSums* sums) {
     find_rounds(tick);
     fill_source_values(programs_.on_post, 0);
     const std::vector<std::uint32_t>& ends = memory_.round_ends;
-    for (std::size_t round = ends.size() - 1; round-- > 0;)
-      replay({ends[round], ends[round + 1]}, tick);
+    for (std::size_t round = ends.size() - 1; round-- > 0;) replay({ends[round], ends[round + 1]}, tick);
   }
   if (spikes == 0) run_at_end(programs_.idle, tick, 0, nullptr);
   for (std::uint32_t repeat = 0; repeat < spikes; ++repeat) {

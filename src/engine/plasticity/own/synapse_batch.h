@@ -76,7 +76,9 @@ class SynapseBatch {
   };
   struct Memory {
     Memory() { std::iota(lanes.data(), &lanes[kStride], 0); }
-    LaneSpikes missed_from(std::uint32_t index) { return {&missed[0][index], &missed[1][index], &missed[2][index]}; }
+    LaneSpikes missed_from(std::uint32_t index) {
+      return {&missed[0][index], &missed[1][index], &missed[2][index]};
+    }
     std::uint32_t* spike_ages(std::uint32_t index) { return &missed[3][index]; }
 
     std::vector<Piece> pieces;

@@ -1,0 +1,47 @@
+// The methods set(), silence() and set_projection(), for a run and for a trial.
+#pragma once
+
+#include "bindings.h"
+#include "client/interventions.h"
+
+namespace myelin::python {
+
+using Sample = py::array_t<float, py::array::c_style | py::array::forcecast>;
+using Numbers = py::array_t<double, py::array::c_style | py::array::forcecast>;
+using Indices = std::optional<py::array_t<std::int64_t, py::array::c_style | py::array::forcecast>>;
+using Keys = py::array_t<std::uint64_t, py::array::c_style>;
+// In ticks. A float may have a fraction.
+using Time = std::variant<Tick, double>;
+
+inline std::vector<float> flat(const Sample& values) {
+  return {values.data(), values.data() + values.size()};
+}
+
+struct TimedIntervention {
+  Tick tick;
+  Intervention intervention;
+};
+
+TimedIntervention setting(const Model& model, const std::string& group, const Indices& neurons, Time time,
+                          const std::map<std::string, Numbers>& values,
+                          const std::vector<std::vector<Time>>& spike_ticks);
+TimedIntervention silencing(const Model& model, const std::string& group, const Indices& neurons, Tick tick,
+                            std::optional<Tick> until);
+TimedIntervention changing_projection(const Model& model, std::uint32_t projection, Time time,
+                                      std::optional<bool> learning, std::optional<double> scale,
+                                      const Sample& weights, const Keys& keys);
+
+// model_of(self) gives the model, and intervene(self, timed) what the methods return.
+template <class Self>
+void def_interventions(py::class_<Self>& type, auto model_of, auto intervene) {
+  const auto method = [=]<class... Arguments>(TimedIntervention (*make)(const Model&, Arguments...)) {
+    return [=](Self& self, Arguments... arguments) {
+      return intervene(self, make(model_of(self), arguments...));
+    };
+  };
+  type.def("set", method(setting))
+      .def("silence", method(silencing))
+      .def("set_projection", method(changing_projection));
+}
+
+}  // namespace myelin::python

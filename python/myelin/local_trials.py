@@ -1,0 +1,259 @@
+"""Many short runs of a model, side by side in this process. docs/guide/trials.md has examples."""
+
+import itertools
+import operator
+import os
+import threading
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from . import _arrays, _core
+from ._core import InputError, RunError
+from ._intervening import Intervening
+from ._waiting import in_slices, in_thread
+from ._weights import SynapseKeys
+from .model import Model, model_file
+from .records import RunInfo, SpikeBatch, run_info
+from .rules import Synapses
+
+Values = dict[str, NDArray[np.float32]]
+ModelOrFile = Model | str | os.PathLike[str]
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class TrialResult:
+    variant: int  # its place among `variants`
+    seed: int
+    info: RunInfo
+    spikes: SpikeBatch
+    probes: dict[int, NDArray[np.float32]]  # by index, with a row for each sample
+    actuators: Values  # by name, with a row for each tick
+    value: Any  # what the variant returned, if it is a function
+
+
+class _Loaded:
+    """A model, and what all its trials share."""
+
+    def __init__(self, model: ModelOrFile) -> None:
+        with model_file(model) as file:
+            self.core = _core.LoadedModel(file)
+        of_no_run = {
+            "id": 0,
+            "first_tick": 0,
+            "paced": False,
+            "lockstep": True,
+            "started": "",
+            "fork": "null",
+        }
+        self.info = run_info(self.core.describe() | of_no_run)
+        self.sensors = {sensor.name: sensor for sensor in self.info.sensors}
+        self.keys: dict[int, SynapseKeys] = {}
+
+
+class Trial(Intervening[None]):
+    """One trial, as a variant gets it at tick 0. Its methods are those of a connection in lock-step."""
+
+    def __init__(
+        self, loaded: _Loaded, core: _core.Trial, ticks: int, seed: int, stop: threading.Event
+    ) -> None:
+        self.info, self.seed = loaded.info, seed
+        self._loaded, self._keys, self._ticks, self._stop = loaded, loaded.keys, ticks, stop
+        self._core: _core.Trial | None = core
+
+    def tick(self) -> int:
+        """The first of the next step."""
+        return self._open().tick()
+
+    def step(self, n: int, samples: Mapping[str, ArrayLike | list[ArrayLike | None]] | None = None) -> Values:
+        """Supplies the next `n` ticks, and gives each actuator's values in the last of them."""
+        return self._run_until(self._supply(n, samples))
+
+    def synapses(self, projection: int) -> Synapses:
+        """Of a projection that learns, with the weights that it has now."""
+        return Synapses(*self._open().synapses(self._projection(projection)))
+
+    def _supply(self, n: int, samples: Mapping[str, Any] | None) -> int:
+        n, now = _arrays.tick(n), self.tick()
+        if not 1 <= n <= self._ticks - now:
+            raise InputError(
+                f"a step of {n} ticks does not fit a trial that is at tick {now} of {self._ticks}"
+            )
+        self._open().supply(n, *_arrays.same_and_series(self._loaded.sensors, samples))
+        return now + n
+
+    def _run_until(self, end: int) -> Values:
+        def attempt(timeout: float) -> Values | None:
+            if self._stop.is_set():
+                raise CancelledError
+            return self._open().run_until(end, timeout)
+
+        return in_slices(attempt) or {}
+
+    def _open(self) -> _core.Trial:
+        if self._core is None:
+            raise RunError("the trial is over")
+        return self._core
+
+    def _finish(self, variant: int, value: Any) -> TrialResult:
+        if self.tick() == 0:
+            self._run_until(self._ticks)
+        spikes, probes, actuators = self._open().take_record()
+        self._core = None  # which goes on to another trial
+        return TrialResult(variant, self.seed, self.info, SpikeBatch(*spikes), probes, actuators, value)
+
+    def _for_interventions(self) -> _core.Trial:
+        return self._open()
+
+    def _answer(self, _receipt: None) -> None:
+        return None
+
+    def _first_synapses(self, projection: int) -> Synapses:
+        return Synapses(*self._loaded.core.synapses(projection))
+
+
+Variant = ModelOrFile | Callable[[Trial], Any] | None
+
+
+@dataclass(frozen=True)
+class _Plan:
+    variant: int
+    seed: int
+    loaded: _Loaded
+    function: Callable[[Trial], Any] | None
+
+
+class Trials:
+    """Iterate over it for each trial's result, or first step() all trials together."""
+
+    def __init__(
+        self,
+        model: ModelOrFile | None,
+        ticks: int,
+        seeds: Iterable[int] | None,
+        variants: Iterable[Variant] | None,
+        threads: int | None,
+    ) -> None:
+        self._ticks = _arrays.tick(ticks)
+        self._threads = len(os.sched_getaffinity(0)) if threads is None else operator.index(threads)
+        self._seeds = None if seeds is None else [operator.index(seed) for seed in seeds]
+        if not 1 <= self._ticks < 2**50 or self._threads < 1:
+            raise InputError(f"ticks and threads must be at least 1, not {ticks} and {self._threads}")
+        if not all(0 <= seed < 2**63 for seed in self._seeds or ()):
+            raise InputError("a seed is a whole number from 0 to 2**63 - 1")
+        if isinstance(variants, str | Mapping):
+            raise InputError("variants is a sequence of models or functions")
+        self._loaded = None if model is None else in_thread(lambda: _Loaded(model))
+        self._variants = [None] if variants is None else variants
+        self._stepped: list[tuple[_Plan, Trial, Any]] | None = None
+
+    def __iter__(self) -> Iterator[TrialResult]:
+        if self._stepped is None:
+            return self._run_all()
+        stepped, self._stepped = self._stepped, None
+        return iter([trial._finish(plan.variant, value) for plan, trial, value in stepped])
+
+    def step(self, n: int, samples: Mapping[str, Any] | None = None) -> Values:
+        """Takes all trials `n` ticks further. A sensor has a row for each trial, and so has each actuator."""
+        if self._stepped is None:
+            self._stepped = self._begin_all()
+        trials = [trial for _, trial, _ in self._stepped]
+        rows = dict(samples or {})
+        for name, each in rows.items():
+            if not hasattr(each, "__len__") or len(each) != len(trials):
+                raise InputError(f"sensor {name} needs a sample for each of the {len(trials)} trials")
+        if len({trial.tick() for trial in trials}) != 1:
+            raise InputError("only trials that are at one tick can step together")
+        for index, trial in enumerate(trials):
+            end = trial._supply(n, {name: each[index] for name, each in rows.items()})
+        values = self._side_by_side(trials, end)
+        return {name: np.stack([each[name] for each in values]) for name in values[0]}
+
+    def _side_by_side(self, trials: list[Trial], end: int) -> list[Values]:
+        # Handing work to a thread takes as long as some hundred thousand updates of a cell.
+        updates = (end - trials[0].tick()) * sum(each.size * each.steps for each in trials[0].info.modules)
+        if self._threads == 1 or updates < 100_000:
+            return [trial._run_until(end) for trial in trials]
+        with ThreadPoolExecutor(self._threads) as pool:
+            try:
+                return list(pool.map(lambda trial: trial._run_until(end), trials))
+            except KeyboardInterrupt:
+                trials[0]._stop.set()
+                self._stepped = None
+                raise
+
+    def _plans(self) -> Iterator[_Plan]:
+        for index, variant in enumerate(self._variants):
+            if isinstance(variant, Model | str | os.PathLike):
+                loaded, function = _Loaded(variant), None
+            elif variant is not None and not callable(variant):
+                raise InputError(f"variant {index} is neither a model nor a function of a trial: {variant!r}")
+            elif self._loaded is None:
+                raise InputError(f"variant {index} is no model, so trials() needs one")
+            else:
+                loaded, function = self._loaded, variant
+            for seed in [loaded.info.seed] if self._seeds is None else self._seeds:
+                yield _Plan(index, seed, loaded, function)
+
+    def _begin(self, plan: _Plan, core: _core.Trial, stop: threading.Event) -> tuple[Trial, Any]:
+        core.restart(plan.seed)
+        trial = Trial(plan.loaded, core, self._ticks, plan.seed, stop)
+        return trial, plan.function(trial) if plan.function else None
+
+    def _begin_all(self) -> list[tuple[_Plan, Trial, Any]]:
+        plans, stop = list(self._plans()), threading.Event()
+        if not plans:
+            raise InputError("there are no trials to step")
+        with ThreadPoolExecutor(self._threads) as pool:
+            cores = list(pool.map(lambda plan: _core.Trial(plan.loaded.core), plans))
+        return [(plan, *self._begin(plan, core, stop)) for plan, core in zip(plans, cores, strict=True)]
+
+    def _run_all(self) -> Iterator[TrialResult]:
+        built, stop = threading.local(), threading.Event()
+
+        def run(plan: _Plan) -> TrialResult:
+            if getattr(built, "loaded", None) is not plan.loaded:
+                built.loaded = built.core = None  # or there would be two in memory
+                built.core, built.loaded = _core.Trial(plan.loaded.core), plan.loaded
+            try:
+                trial, value = self._begin(plan, built.core, stop)
+                return trial._finish(plan.variant, value)
+            except Exception as error:
+                error.add_note(f"in the trial of variant {plan.variant} with seed {plan.seed}")
+                raise
+
+        pool, plans = ThreadPoolExecutor(self._threads), self._plans()
+        pending: deque[Future[TrialResult]] = deque()
+        try:
+            while True:
+                pending.extend(
+                    pool.submit(run, each)
+                    for each in itertools.islice(plans, 2 * self._threads - len(pending))
+                )
+                if not pending:
+                    return
+                yield pending.popleft().result()
+        finally:
+            stop.set()
+            pool.shutdown(wait=False, cancel_futures=True)
+
+
+def trials(
+    model: ModelOrFile | None,
+    ticks: int,
+    *,
+    seeds: Iterable[int] | None = None,
+    variants: Iterable[Variant] | None = None,
+    threads: int | None = None,
+) -> Trials:
+    """One trial of `ticks` for each variant and seed, in that order. Nothing is saved.
+
+    A seed gives new noise, as a fork's does. A variant is a function that gets a Trial of `model` at tick 0,
+    or another model. If the function takes steps, the trial ends where they do.
+    """
+    return Trials(model, ticks, seeds, variants, threads)
