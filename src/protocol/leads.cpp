@@ -167,7 +167,9 @@ void store_where_full(const Setup& setup, const std::vector<double>& work,
   balance.spread(computing);
   for (const ModuleId module : heaviest_first(work)) {
     std::vector<Holder>& holders = placement.holders[module];
-    if (computing[module].size() < 2 || holders.size() > 2) continue;
+    const auto is_third_disk = [](const Holder& extra) { return extra.visit == Visit::kStores; };
+    if (computing[module].size() < 2 || !std::ranges::all_of(placement.extras(module), is_third_disk))
+      continue;
     Holder& second = holders[holders[0].node == balance.leaders()[module] ? 1 : 0];
     // A copy that has its node to itself holds nothing up.
     if (loads[second.node] <= kFullLoad || copies[second.node] == 1) continue;

@@ -8,7 +8,8 @@ gtest_discover_tests(test_sim_world DISCOVERY_MODE PRE_TEST)
 
 add_library(sim_brains STATIC growth/brains.cpp)
 target_link_libraries(sim_brains PUBLIC sim_world node client)
-add_executable(test_sim_growth growth/growth_test.cpp growth/hops_test.cpp growth/reserves_test.cpp growth/steps_test.cpp)
+add_executable(test_sim_growth growth/growth_test.cpp growth/hops_test.cpp growth/moves_test.cpp
+               growth/reserves_test.cpp growth/steps_test.cpp)
 target_link_libraries(test_sim_growth PRIVATE sim_brains GTest::gtest_main)
 gtest_discover_tests(test_sim_growth DISCOVERY_MODE PRE_TEST)
 
@@ -78,6 +79,10 @@ add_test(NAME sim.own_cells_in_parts_with_experiments COMMAND myelin_sim --seeds
 add_test(NAME sim.own_cells_in_forks COMMAND myelin_sim --forks --seeds 4800007000..4800007007)
 add_test(NAME sim.automatic_copies COMMAND myelin_sim --seeds 10000000..10000019)
 add_test(NAME sim.automatic_copies_that_learn COMMAND myelin_sim --seeds 10004000..10004019)
+add_test(NAME sim.moves COMMAND myelin_sim --seeds 20008003..20008032)
+add_test(NAME sim.moves_in_zones COMMAND myelin_sim --seeds 20008703..20008717)
+add_test(NAME sim.moves_with_learning_and_experiments COMMAND myelin_sim --seeds 20014003..20014017)
+add_test(NAME sim.moves_in_forks COMMAND myelin_sim --forks --seeds 20008000..20008007)
 add_test(NAME sim.many_runs COMMAND myelin_sim --many-runs --seeds 0..39)
 add_test(NAME sim.many_runs_in_parts COMMAND myelin_sim --many-runs --seeds 1000..1009)
 add_test(NAME sim.zones COMMAND myelin_sim --seeds 700..739)
