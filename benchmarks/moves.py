@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """Measures what moving a copy costs: regions in a ring, whose copies go to random nodes all the time.
 
-With --slow nothing moves, and each node that computes is ten times slower for 5 s, one after another.
+With --slow nothing moves, and each node is ten times slower for 5 s, one after another.
 Exit status: 0 if the record equals its replay, 1 if it does not or a command failed, 2 for bad options.
 """
 
 import argparse
 import json
+import os
 import re
 import signal
 import statistics
@@ -28,7 +29,7 @@ def parse_options() -> argparse.Namespace:
         ("regions", 3, "modules"),
         ("neurons", 200_000, "in each"),
         ("nodes", 7, "in all"),
-        ("threads", 4, "of each node"),
+        ("threads", 3, "of each node"),
         ("wire", 300, "Mbit/s that each node can send"),
         ("seconds", 60, "to run"),
         ("gap", 1000, "ms between moves; 0 for none"),
@@ -71,6 +72,12 @@ def measure(options: argparse.Namespace, folder: Path, stack: ExitStack) -> Figu
     myelin, run, model, log = options.myelin, folder / "run", folder / "ring.toml", folder / "nodes.log"
     model.write_text(ring(options.regions, options.neurons))
     cluster = LocalCluster(myelin, folder, stack, stack.enter_context(log.open("a")))
+    cores = sorted(os.sched_getaffinity(0))
+    share = len(cores) // options.nodes
+    if share <= options.threads:
+        raise BenchmarkError(f"it takes {options.nodes * (options.threads + 1)} cores")
+    for index in range(options.nodes):
+        cluster.confine(index, cores[index * share : (index + 1) * share])
     cluster.start(options.nodes, options.threads, options.wire)
     ticks = 1000 * options.seconds
     moves = ["--stay"] if options.slow or options.gap == 0 else ["--random-moves", options.gap]
@@ -92,7 +99,7 @@ def measure(options: argparse.Namespace, folder: Path, stack: ExitStack) -> Figu
         "first_quarter": describe([arrival for arrival in arrivals if arrival[0] < ticks / 4]),
         "last_quarter": describe([arrival for arrival in arrivals if arrival[0] > 3 * ticks / 4]),
         "all": describe(arrivals),
-        "sent_mb_s_for_a_module": round(sent / 1e6 / options.seconds / options.regions, 2),
+        "sent_mb_s_for_a_module": round(sent / 1e6 / report["wall_s"] / options.regions, 2),
         **{key: report[key] for key in ["overrun_ticks", "lateness_ms", "publish_lag_ms", "computed_once"]},
     }
 

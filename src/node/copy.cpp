@@ -96,7 +96,10 @@ CopyFacts Copy::facts() const {
                   .in_reserve = is_third_disk(),
                   .skips_past = skips_past_,
                   .lean = is_lean(),
-                  .parts = visit() == Visit::kParts};
+                  .parts = visit() == Visit::kParts,
+                  .lodged = stays(role()) && !learns_ &&
+                            context_.placement.computer(module_, role() == HolderRole::kPrimary ? 0 : 1) !=
+                                context_.self};
   if (computation_) {
     facts.runner = computation_->live() ? CopyFacts::Runner::kLive : CopyFacts::Runner::kReplaying;
     // A late run may leave this copy no time at all, and one checkpoint after another would only fill the

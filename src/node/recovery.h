@@ -24,8 +24,9 @@ struct CopyFacts {
   bool in_reserve = false;
   // A checkpoint past this tick would save it so much work that its twin is to make one.
   std::optional<Tick> skips_past;
-  bool lean = false;   // it is called to compute, and saving does not wait for it
-  bool parts = false;  // it counts for no further tick
+  bool lean = false;    // it is called to compute, and saving does not wait for it
+  bool parts = false;   // it counts for no further tick
+  bool lodged = false;  // a guest computes in its place, and the module does not learn
 };
 
 enum class CopyState : std::uint8_t {
@@ -72,7 +73,7 @@ constexpr FetchAction next_fetch(const CopyFacts& copy) {
   return state == CopyState::kLate ? FetchAction::kNextBlocksIfAhead : FetchAction::kNextBlocks;
 }
 
-enum class WantedCheckpoints : std::uint8_t { kNone, kAnyNewer, kOneInAChunk };
+enum class WantedCheckpoints : std::uint8_t { kNone, kAnyNewer, kTwoInAChunk, kOneInAChunk };
 
 // A checkpoint is as large as many blocks, and saving waits for the blocks behind it. A copy that trails by
 // little makes its own, and a holder on its way out needs only enough of them to prune.
@@ -80,6 +81,8 @@ constexpr WantedCheckpoints checkpoints_wanted(const CopyFacts& copy) {
   if (copy.blocks_first) return WantedCheckpoints::kNone;
   if (copy.runner != CopyFacts::Runner::kNone)
     return copy.far_behind ? WantedCheckpoints::kAnyNewer : WantedCheckpoints::kNone;
+  // Moves and late twins have many made.
+  if (copy.lodged) return WantedCheckpoints::kTwoInAChunk;
   return stays(copy.role) ? WantedCheckpoints::kAnyNewer : WantedCheckpoints::kOneInAChunk;
 }
 

@@ -1,6 +1,7 @@
 #include "node/tail_fetcher.h"
 
 #include "node/shipping.h"
+#include "store/snapshots.h"
 
 namespace myelin {
 namespace {
@@ -8,9 +9,14 @@ namespace {
 constexpr Nanos kFetchAgain = 100 * kMillisecond;
 constexpr Nanos kOverdueBlock = 3 * kBlockTicks / 2 * kTickLength;
 
-Tick checkpoints_after(const Tail& tail, WantedCheckpoints wanted) {
+Tick checkpoints_after(const RunOptions& options, const Tail& tail, WantedCheckpoints wanted) {
   if (wanted == WantedCheckpoints::kNone) return kMaxTick;
-  return tail.checkpoints().back()->tick + (wanted == WantedCheckpoints::kOneInAChunk ? kChunkTicks - 1 : 0);
+  const Tick newest = tail.checkpoints().back()->tick;
+  if (wanted == WantedCheckpoints::kAnyNewer) return newest;
+  if (wanted == WantedCheckpoints::kOneInAChunk) return newest + kChunkTicks - 1;
+  const auto base = [&](Tick snapshot) { return snapshot_base(options, snapshot); };
+  const auto next = std::ranges::upper_bound(options.snapshots, newest, {}, base);
+  return std::min(newest + kChunkTicks / 2, next == options.snapshots.end() ? kMaxTick : base(*next)) - 1;
 }
 
 }  // namespace
@@ -64,7 +70,8 @@ void TailFetcher::poll(const Tail& tail, const CopyFacts& copy) {
   const bool whole = action == FetchAction::kWholeTail;
   context_.send(source_,
                 msg::Fetch{module_, whole ? -1 : tail.end(),
-                           copy.skips_past.value_or(checkpoints_after(tail, checkpoints_wanted(copy))),
+                           copy.skips_past.value_or(
+                               checkpoints_after(context_.run->options, tail, checkpoints_wanted(copy))),
                            action == FetchAction::kNextBlocksIfAhead, whole ? 0 : tail.reach(),
                            copy.in_reserve, skips_, copy.lean},
                 Channel::kBulk);

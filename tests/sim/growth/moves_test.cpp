@@ -69,9 +69,8 @@ TEST(Moves, EachTakesUnderASecondAtAnyAgeAndLeavesTheRecordWhereItIs) {
   EXPECT_GT(count, 10);
   EXPECT_EQ(run.view().progress().totals.overrun_ticks, 0);
   EXPECT_EQ(run.placement().staying(0), (Homes{0, 1}));
-  for (NodeId node = 0; node < 7; ++node) {
-    node < 2 ? EXPECT_GE(run.chunks_on(node), 9) : EXPECT_EQ(run.chunks_on(node), 0);
-  }
+  for (const NodeId keeper : {0, 1}) EXPECT_GE(run.chunks_on(keeper), 9);
+  for (NodeId guest = 2; guest < 7; ++guest) EXPECT_EQ(run.chunks_on(guest), 0);
 }
 
 TEST(Moves, APauseOfFiveSecondsHasNobodyCopyALongPastButALossDoes) {
