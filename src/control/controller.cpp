@@ -6,16 +6,20 @@
 namespace myelin {
 
 Rebalancing Controller::review() {
-  // The repair would take a slow node's modules at once, so a spare is looked for first.
-  Rebalancing change = rebalancer_.replace_slow_nodes();
-  const auto is_open = [&] { return change.place.moves.empty(); };
-  if (is_open()) change.place = repair_placement(context_, detector_);
-  if (is_open()) change = leads_.review();
+  Rebalancing change{repair_placement(context_, detector_)};
+  const auto consult = [&](auto& adviser) {
+    if (!change.place.moves.empty()) return;
+    Rebalancing advice = adviser.review();
+    change.place = std::move(advice.place);
+    std::ranges::move(advice.reasons, std::back_inserter(change.reasons));
+  };
+  consult(rebalancer_);
+  consult(leads_);
   // A new reserve fetches a whole tail from nodes that have no time to spare.
-  if (is_open() && !leads_.is_catching_up()) change.place = choose_reserves(context_, detector_);
-  if (is_open()) change = second_copies_.review();
-  if (is_open()) change = rebalancer_.review();
-  for (const NodeId node : change.still_slow) detector_.find_still_slow(node);
+  if (change.place.moves.empty() && !leads_.is_catching_up())
+    change.place = choose_reserves(context_, detector_);
+  consult(second_copies_);
+  consult(homecomings_);
   return change;
 }
 

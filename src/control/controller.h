@@ -2,6 +2,7 @@
 
 #include "control/balancing/lead_planner.h"
 #include "control/balancing/rebalancer.h"
+#include "control/repair/homecomings.h"
 #include "control/repair/second_copies.h"
 
 namespace myelin {
@@ -20,6 +21,7 @@ class Controller {
   LeadPlanner leads_{context_, detector_};
   SecondCopies second_copies_{context_, detector_};
   Rebalancer rebalancer_{context_, detector_};
+  Homecomings homecomings_{context_, detector_};
 };
 
 }  // namespace myelin

@@ -64,8 +64,8 @@ class NodeActor final : public Node {
   }
 
   Nanos poll() override {
-    const Nanos wake = std::min({current_.poll(), surveyor_.poll(), stored_.poll(), large_.poll(),
-                                 availability_.poll(), inspections_.poll(), offer_live_run()});
+    const Nanos wake = std::min({current_.poll(), surveyor_.poll(paced_run() != 0), stored_.poll(),
+                                 large_.poll(), availability_.poll(), inspections_.poll(), offer_live_run()});
     inspections_.set_draining(!availability_.in_service());
     const archive::Service::Stage stage{progress() != nullptr ? progress()->entries : 0, settled()};
     return std::min(
@@ -167,7 +167,10 @@ class NodeActor final : public Node {
   PeerRegister peers_{
       host_,
       identity_,
-      {.added = [this](const NodeSpec& node) { archive_.add_peer({node.name, node.machine, node.zone}); },
+      {.added =
+           [this](const NodeSpec& node) {
+             archive_.add_peer({node.name, node.machine, node.zone});
+           },
        .retired = [this](const std::string& name, bool retired) { archive_.set_retired(name, retired); }}};
   CurrentRun current_{host_, identity_, peers_, stored_};
   archive::Service archive_{host_,

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "control/balancing/trend.h"
 #include "platform/lifeline.h"
 #include "protocol/survey_messages.h"
 
@@ -24,10 +25,12 @@ class Surveyor {
   const std::optional<NodeSurvey>& last() const { return last_; }
 
   void receive(Peer from, const msg::Ping& ping);
-  Nanos poll();
+  // `on_duty`: the node is in a paced run, so what its machine loses now tells of the next.
+  Nanos poll(bool on_duty);
 
  private:
   void send(Peer to, const msg::Ping& ping);
+  void note_lost_time(bool on_duty);
   void finish(const SpeedProbe& probe);
 
   Host& host_;
@@ -40,6 +43,9 @@ class Surveyor {
   Nanos next_ping_ = kNever;
   Nanos stale_at_ = INT64_MIN;
   std::optional<NodeSurvey> last_;
+  Nanos noted_at_ = INT64_MIN;  // the lost time
+  MachineTimes times_;
+  Fading lost_before_{300 * kSecond, 0};
   Lifeline lifeline_;
 };
 

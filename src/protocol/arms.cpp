@@ -9,6 +9,7 @@ namespace myelin {
 std::span<const std::string_view> levers() {
   static constexpr auto kLevers = std::to_array<std::string_view>({
       "nothing",
+      "stay_put",  // no move begins for a machine's sake
   });
   return kLevers;
 }

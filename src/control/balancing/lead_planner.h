@@ -1,6 +1,8 @@
 #pragma once
 
-#include "control/balancing/relief.h"
+#include "control/balancing/rebalancing.h"
+#include "control/health/failure_detector.h"
+#include "protocol/leads.h"
 
 namespace myelin {
 

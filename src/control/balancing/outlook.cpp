@@ -1,94 +1,27 @@
 #include "control/balancing/outlook.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
-#include "placement/delays.h"
-
 namespace myelin {
-namespace {
 
-// Less work than this, in threads, is mostly waking, and says nothing about a machine's speed.
-constexpr double kTellingWork = 0.1;
-
-// Both copies do the same work, so the one that takes longer over it is on a machine that has slowed down.
-void measure_work(const RunContext& context, const FailureDetector& detector, Measurements& measured) {
-  const Blueprint& run = *context.run;
-  std::vector<double> used(run.nodes.size());
-  std::vector<double> expected(run.nodes.size());
-  for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
-    const auto threads = [&](NodeId node) {
-      return detector.up(node) ? detector.meter(node).threads_used(module) : 0;
-    };
-    double least = INFINITY;
-    for (const Holder& holder : context.placement.holders[module]) {
-      if (threads(holder.node) > 0)
-        least = std::min(least, threads(holder.node) * run.nodes[holder.node].speed);
-    }
-    measured.work.push_back(std::isinf(least) ? run.plan.work[module] : least);
-    for (const Holder& holder : context.placement.holders[module]) {
-      used[holder.node] += threads(holder.node);
-      expected[holder.node] += threads(holder.node) > 0 ? least : 0;
-    }
-  }
-  for (NodeId node = 0; node < run.nodes.size(); ++node) {
-    measured.at_work.push_back(used[node] > 0);
-    measured.slowness.push_back(used[node] > kTellingWork ? used[node] / expected[node]
-                                                          : 1 / run.nodes[node].speed);
-  }
-}
-
-void measure_round_trips(const RunContext& context, const FailureDetector& detector, Measurements& measured) {
-  const std::vector<NodeSpec>& nodes = context.run->nodes;
-  std::vector<double> seen;
-  for (NodeId node = 0; node < nodes.size(); ++node) {
-    if (detector.up(node) && detector.meter(node).round_trip_ms() > 0)
-      seen.push_back(detector.meter(node).round_trip_ms());
-  }
-  std::ranges::sort(seen);
-  const double surveyed = usual_conditions(nodes).value_or(Conditions{}).round_trip_ms;
-  const double usual = measured.usual_round_trip_ms = seen.empty() ? surveyed : seen[(seen.size() - 1) / 2];
-  for (NodeId node = 0; node < nodes.size(); ++node) {
-    // Its frames' other ends are usual nodes, on the whole.
-    const double own = detector.meter(node).round_trip_ms();
-    const Conditions& before = nodes[node].conditions;
-    measured.round_trip_ms.push_back(own > 0             ? std::max(2 * own - usual, 0.0)
-                                     : before.measured() ? before.round_trip_ms
-                                                         : usual);
-  }
-}
-
-}  // namespace
-
-Measurements take_measurements(const RunContext& context, const FailureDetector& detector) {
-  Measurements measured;
-  measure_work(context, detector, measured);
-  measure_round_trips(context, detector, measured);
-  return measured;
-}
-
-Outlook::Outlook(const RunContext& context, Measurements measured)
-    : run_(*context.run), measured_(std::move(measured)), work_(run_.nodes.size()) {
-  for (ModuleId module = 0; const std::vector<Holder>& holders : context.placement.holders) {
-    nodes_.push_back({holders[0].node, holders[1].node});
-    for (const Holder& holder : std::span(holders).first(run_.options.copies))
-      work_[holder.node] += measured_.work[module];
-    ++module;
+Outlook::Outlook(const RunContext& context, const FailureDetector& detector, const std::vector<double>& work)
+    : run_(*context.run), gauge_(detector.capacity()), work_(work), work_on_(run_.nodes.size()) {
+  const Placement& placement = context.placement;
+  for (ModuleId module = 0; module < work.size(); ++module) {
+    nodes_.push_back({placement.bound_for(module, 0), placement.bound_for(module, 1)});
+    for (const NodeId node : std::span(nodes_.back()).first(run_.options.copies))
+      work_on_[node] += placement.find(module, node)->stores_only ? 0 : work[module];
   }
 }
 
 void Outlook::move(ModuleId module, std::size_t slot, NodeId to) {
-  work_[std::exchange(nodes_[module][slot], to)] -= measured_.work[module];
-  work_[to] += measured_.work[module];
-}
-
-double Outlook::load_of(double work, NodeId node) const {
-  return work * measured_.slowness[node] / run_.nodes[node].threads;
+  work_on_[std::exchange(nodes_[module][slot], to)] -= work_[module];
+  work_on_[to] += work_[module];
 }
 
 double Outlook::load_with(ModuleId module, std::size_t slot, NodeId node) const {
-  return load_of(work_[node] + (node_of(module, slot) == node ? 0 : measured_.work[module]), node);
+  return load(node) + (node_of(module, slot) == node ? 0 : load_of(module, node));
 }
 
 const std::vector<std::pair<ModuleId, Tick>>& Outlook::loops_of(ModuleId module) const {
@@ -114,7 +47,8 @@ double Outlook::loop_with(ModuleId module, std::size_t slot, NodeId node) const 
   for (const auto& [other, reach] : loops_of(module)) {
     const NodeId peer = node_of(other, slot);
     if (peer == node) continue;
-    const double round_trip = (measured_.round_trip_ms[node] + measured_.round_trip_ms[peer]) / 2;
+    const double round_trip =
+        gauge_.usual_round_trip_ms() + gauge_[node].delay_ms.feared() + gauge_[peer].delay_ms.feared();
     tightest = std::max(tightest, round_trip / static_cast<double>(reach));
   }
   return tightest;

@@ -1,113 +1,130 @@
 #include "control/balancing/rebalancer.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
-#include "control/repair/repair.h"
+#include "control/repair/lodging.h"
 
 namespace myelin {
 namespace {
 
-// A module that has moved, or a node that has failed to take one, is left alone for this long, and each
-// further time for three times as long.
-constexpr Nanos kFirstRest = 60 * kSecond;
-constexpr Nanos kLongestRest = 3600 * kSecond;
+constexpr Nanos kRebalancingGap = 100 * kMillisecond;
+// A node that has failed to take a copy is left alone for this long, and each further time for three times as
+// long.
+constexpr Nanos kFirstRest = 5 * kSecond;
+constexpr Nanos kLongestRest = 600 * kSecond;
+constexpr Nanos kHalfLifeOfAMove = 30 * kSecond;
+
+// Several times what it takes on an ordinary network.
+Nanos time_for_a_move(const Blueprint& run, const std::vector<CopyId>& copies) {
+  constexpr Nanos kForANeuron = 2 * kMicrosecond;
+  constexpr Nanos kForAByte = 100;
+  Nanos time = 3 * kSecond;
+  for (const auto [module, slot] : copies) {
+    time += kForANeuron * run.model.part(module).neurons.size();
+    if (!is_light(run, module) && module < run.plan.bytes.size())
+      time += static_cast<Nanos>(std::fmin(run.plan.bytes[module] * kForAByte, kLongestRest));
+  }
+  return time;
+}
 
 }  // namespace
-
-void Rebalancer::Rest::begin(Nanos now) {
-  if (now < until) return;
-  length = std::clamp(3 * length, kFirstRest, kLongestRest);
-  until = now + length;
-}
 
 Rebalancer::Rebalancer(const RunContext& context, const FailureDetector& detector)
     : context_(context),
       detector_(detector),
-      node_rests_(context.run->nodes.size()),
-      module_rests_(context.run->plan.homes.size()) {}
+      rests_(context.run->nodes.size()),
+      restraint_{.moved = std::vector<std::array<double, 2>>(context.run->plan.homes.size()),
+                 .full = {rests_.size(), {context.now, context.now}}} {}
 
-Rebalancer::Sample Rebalancer::take_sample() {
-  const std::vector<bool> none(context_.run->nodes.size());
-  Sample sample{take_measurements(context_, detector_), none, none};
-  for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
-    if (sample.measured.at_work[node]) slowness_[node] = sample.measured.slowness[node];
-    if (slowness_.contains(node)) sample.measured.slowness[node] = slowness_[node];
+void Rebalancer::add_moves(ModuleId module, const std::vector<Holder>& holders, Moves& moves) {
+  for (const std::size_t slot : {0, 1}) {
+    const Route route{computer(holders, slot), bound_for(holders, slot)};
+    if (route.first != route.second) moves[route].push_back({module, slot});
   }
-  const Tick half_lead = context_.run->options.lead / kTickLength / 2;
-  for (ModuleId module = 0; const std::vector<Holder>& holders : context_.placement.holders) {
-    for (const Holder& holder : holders) {
-      if (detector_.lag(module, holder.node).value_or(-half_lead) > -half_lead)
-        sample.pressed[holder.node] = true;
-    }
-    for (std::size_t slot = 0; slot < context_.run->options.copies; ++slot) {
-      const NodeId next = destination(context_, detector_, module, slot);
-      if (detector_.lag(module, next) && !keeps_up(detector_, module, next, holders[slot].node))
-        sample.trailing[next] = true;
-    }
-    ++module;
-  }
-  return sample;
 }
 
-Measurements Rebalancer::extremes(bool most) const {
-  Measurements extreme = samples_.back().measured;
-  for (const Sample& sample : samples_) {
-    for (const auto figures : {&Measurements::work, &Measurements::slowness, &Measurements::round_trip_ms}) {
-      std::ranges::transform(extreme.*figures, sample.measured.*figures, (extreme.*figures).begin(),
-                             [&](double one, double other) { return most == (one < other) ? other : one; });
+void Rebalancer::note_ends(const Moves& moves, Rebalancing& change) {
+  const std::vector<NodeSpec>& nodes = context_.run->nodes;
+  std::erase_if(begun_, [&](const auto& begun) {
+    const auto& [route, move] = begun;
+    if (moves.contains(route)) return false;
+    if (context_.placement.computer(move.copy.module, move.copy.slot) == route.second) {
+      change.reasons.push_back(fmt::format("the move from {} to {} took {} ms", nodes[route.first].name,
+                                           nodes[route.second].name,
+                                           (context_.now - move.began) / kMillisecond));
     }
-  }
-  return extreme;
+    return true;
+  });
 }
 
-bool Rebalancer::may_move() const {
-  const RunOptions& options = context_.run->options;
-  return options.paced && !options.stay && context_.running();
+void Rebalancer::call_off_if_vain(Route route, const std::vector<CopyId>& copies, Rebalancing& change) {
+  constexpr double kNotablyMoreLost = 0.15;
+  const auto [from, to] = route;
+  const Blueprint& run = *context_.run;
+  const CapacityGauge& gauge = detector_.capacity();
+  const Nanos lasted = context_.now - begun_.try_emplace(route, context_.now, copies[0]).first->second.began;
+  const bool is_worse = gauge[to].lost.sure() > gauge[from].lost.feared() + kNotablyMoreLost;
+  // A nearly full machine draws level slowly, and is still the better one.
+  const bool is_better = gauge[to].lost.feared() + 2 * kNotablyMoreLost < gauge[from].lost.sure();
+  // A move away from a node that is in trouble, or is being drained, is the repair's.
+  if ((!is_worse && lasted < (is_better ? 3 : 1) * time_for_a_move(run, copies)) || !detector_.steady(from) ||
+      (is_worse && run.options.random_moves > 0))
+    return;
+  for (const auto [module, slot] : copies)
+    lodge(holders_in(change.place, context_.placement, module), slot, from);
+  begun_.erase(route);
+  Rest& rest = rests_[to];
+  rest.length = std::clamp(context_.now < rest.until + kLongestRest / 10 ? 3 * rest.length : 0, kFirstRest,
+                           kLongestRest);
+  rest.until = context_.now + rest.length;
+  change.reasons.push_back(fmt::format("the move from {} to {} is called off after {} ms: that node {}",
+                                       run.nodes[from].name, run.nodes[to].name, lasted / kMillisecond,
+                                       is_worse ? "has turned out worse" : "does not keep up"));
 }
 
-Rebalancing Rebalancer::replace_slow_nodes() {
-  const auto trails = [&](NodeId node) { return detector_.only_trails(node); };
-  if (!may_move() || std::ranges::none_of(std::views::iota(NodeId{0}, NodeId(node_rests_.size())), trails))
-    return {};
-  const Measurements now = take_sample().measured;
-  Trends trends{.least = now, .most = now, .resting = std::vector<bool>(module_rests_.size())};
-  for (const Rest& rest : node_rests_) trends.unfit.push_back(context_.now < rest.until);
-  return myelin::replace_slow_nodes(context_, detector_, trends);
+// All machines then seem bad, and a move would only add to their work.
+bool Rebalancer::is_bursting() {
+  constexpr double kSurge = 2.5;
+  constexpr double kLeastWork = 0.01;
+  const CapacityGauge& gauge = detector_.capacity();
+  std::size_t surging = 0;
+  for (ModuleId module = 0; module < restraint_.moved.size(); ++module)
+    surging += gauge.work()[module] > kSurge * std::max(gauge.least_work()[module], kLeastWork) ? 1 : 0;
+  if (2 * surging > restraint_.moved.size()) calm_from_ = context_.now + kSecond / 4;
+  return context_.now < calm_from_;
 }
 
 Rebalancing Rebalancer::review() {
-  if (!may_move()) return {};
-  // After a gap, another member has led meanwhile.
-  if (version_ != context_.placement.version || context_.now > sampled_at_ + 2 * kSampleGap) {
-    samples_.clear();
-    version_ = context_.placement.version;
-    sampled_at_ = context_.now;
-  }
-  if (context_.now < sampled_at_ + kSampleGap) return {};
-  sampled_at_ = context_.now;
-  samples_.push_back(take_sample());
-  if (samples_.size() > kSamples) samples_.pop_front();
-  if (samples_.size() < kSamples) return {};
+  const RunOptions& options = context_.run->options;
+  if (!options.paced || options.stay || !context_.running()) return {};
+  Rebalancing change;
+  Moves moves;
+  for (ModuleId module = 0; const std::vector<Holder>& holders : context_.placement.holders)
+    add_moves(module++, holders, moves);
+  note_ends(moves, change);
+  for (const auto& [route, copies] : moves) call_off_if_vain(route, copies, change);
+  const Nanos elapsed = context_.now - reviewed_at_;
+  if (!change.place.moves.empty() || elapsed < kRebalancingGap) return change;
+  reviewed_at_ = context_.now;
+  for (double& moved : std::views::join(restraint_.moved))
+    moved *= std::exp2(-static_cast<double>(elapsed) / kHalfLifeOfAMove);
+  if (is_bursting() || options.arms.pulls("stay_put", context_.progress.saved)) return change;
 
-  const auto throughout = [&](std::vector<bool> Sample::* flags) {
-    std::vector<bool> all = samples_.back().*flags;
-    for (const Sample& sample : samples_)
-      std::transform(all.begin(), all.end(), (sample.*flags).begin(), all.begin(), std::logical_and());
-    return all;
-  };
-  Trends trends{extremes(false), extremes(true), throughout(&Sample::pressed)};
-  std::vector<NodeId> still_slow;
-  for (NodeId node = 0; const bool trailing : throughout(&Sample::trailing)) {
-    if (trailing) node_rests_[node].begin(context_.now);
-    if (trailing && detector_.ever_slow(node)) still_slow.push_back(node);
-    trends.unfit.push_back(context_.now < node_rests_[node++].until);
-  }
-  for (const Rest& rest : module_rests_) trends.resting.push_back(context_.now < rest.until);
-  Rebalancing decided = find_relief(context_, detector_, trends);
-  for (const entry::Move& move : decided.place.moves) module_rests_[move.module].begin(context_.now);
-  decided.still_slow = std::move(still_slow);
-  return decided;
+  restraint_.moves_under_way = moves.size();
+  restraint_.rests.clear();
+  for (const Rest& rest : rests_) restraint_.rests.push_back(context_.now < rest.until);
+  restraint_.moving.assign(rests_.size(), false);
+  for (const auto& [route, copies] : moves)
+    restraint_.moving[route.first] = restraint_.moving[route.second] = true;
+  find_relief(context_, detector_, restraint_, change);
+  Moves added;
+  for (const entry::Move& move : change.place.moves) add_moves(move.module, move.holders, added);
+  for (const auto& [route, copies] : added) begun_.try_emplace(route, context_.now, copies[0]);
+  return change;
 }
 
 }  // namespace myelin

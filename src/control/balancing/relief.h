@@ -1,30 +1,31 @@
-// Which copies should move, and where to, given what has held for some seconds.
+// Which copies should compute elsewhere, and where. See journal/bad-weather.md.
 #pragma once
 
-#include "control/balancing/outlook.h"
+#include "control/balancing/rebalancing.h"
+#include "control/health/failure_detector.h"
 
 namespace myelin {
 
-struct Trends {
-  // A node is relieved for the least that it has had, and given more only if it has room at the most. So
-  // neither a burst nor a travelling wave moves anything.
-  Measurements least;
-  Measurements most;
-  std::vector<bool> pressed;  // by node: one of its copies has been without half of its lead throughout
-  std::vector<bool> unfit;    // by node: it has lately computed a third copy for as long, and never kept up
-  std::vector<bool> resting;  // by module: it has moved lately
+struct CopyId {
+  ModuleId module;
+  std::size_t slot;
 };
 
-struct Rebalancing {
-  entry::Place place;                // with new homes or heirs
-  std::vector<std::string> reasons;  // for the run's log
-  std::vector<NodeId> still_slow;    // they were too slow, and have failed to take their modules back
+// What holds moves back.
+struct Restraint {
+  // By module and slot: how often that copy has lately. Each time, the next move must gain more.
+  std::vector<std::array<double, 2>> moved;
+  std::size_t moves_under_way = 0;            // from one node to another
+  std::vector<bool> rests;                    // by node: it is given nothing
+  std::vector<bool> moving;                   // by node: copies are coming or going
+  std::vector<std::pair<Nanos, Nanos>> full;  // by node: since and until when it was last too full
 };
 
-// Makes a spare the heir to all modules of a node that is too slow, where there is one with room. Their homes
-// stay as they are.
-Rebalancing replace_slow_nodes(const RunContext& context, const FailureDetector& detector,
-                               const Trends& trends);
-Rebalancing find_relief(const RunContext& context, const FailureDetector& detector, const Trends& trends);
+// Adds the moves that are worth their cost to `change`.
+void find_relief(const RunContext& context, const FailureDetector& detector, Restraint& restraint,
+                 Rebalancing& change);
+
+// The module's holders in `place`, which is given the present ones if it has none.
+std::vector<Holder>& holders_in(entry::Place& place, const Placement& placement, ModuleId module);
 
 }  // namespace myelin

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/health/time_outs.h"
+#include "control/repair/lodging.h"
 #include "control/reports/pairing.h"
 #include "control/reports/relay_tree.h"
 #include "protocol/leads.h"
@@ -159,9 +160,24 @@ void FailureDetector::watch(NodeId node, const msg::Report& report, Tick due) {
     if (const CopyStatus* other = status(own.module, twin))
       evidence.copies.back().in_burst =
           surge_of(context_.run->plan, own.module, other->tick_cost) >= kBurstSurge;
+    evidence.copies.back().is_movable = capacity_[node].known && !capacity_.share_cores(node, twin) &&
+                                        can_lodge(context_, own.module, 0) &&
+                                        is_light(*context_.run, own.module);
+    evidence.copies.back().is_covered = is_saved_without(own.module, node, due);
     if (!blocks.empty()) evidence.copies.back().events = blocks.back().activity.synaptic_events;
   }
   entry.slowness.see(evidence);
+}
+
+bool FailureDetector::is_saved_without(ModuleId module, NodeId node, Tick due) const {
+  if (context_.placement.extras(module).empty()) return false;
+  std::vector<NodeId> saving;
+  for (const Holder& holder : context_.placement.holders[module]) {
+    const CopyStatus* found = holder.visit != Visit::kParts ? status(module, holder.node) : nullptr;
+    if (holder.node != node && found != nullptr && found->durable + kHealthySavingLag > due)
+      saving.push_back(holder.node);
+  }
+  return context_.run->domains.spread(saving);
 }
 
 Sighting FailureDetector::sighting(ModuleId module, NodeId node) const {
@@ -296,6 +312,7 @@ bool FailureDetector::are_too_many(const std::vector<NodeId>& failed) const {
 void FailureDetector::review() {
   compare_service_times();
   compare_round_trips();
+  capacity_.review(context_, *this);
   find_what_the_run_awaits();
   if (due_tick()) find_slow_nodes();
   find_suspects();
@@ -306,6 +323,7 @@ void FailureDetector::review() {
 void FailureDetector::review_as_noted(const Ledger& ledger) {
   compare_service_times();
   compare_round_trips();
+  capacity_.review(context_, *this);
   find_what_the_run_awaits();
   for (NodeId node = 0; Entry & entry : nodes_) {
     entry.overdue = entry.suspected = false;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "control/balancing/capacity.h"
 #include "control/balancing/speed_gauge.h"
 #include "control/health/broken_links.h"
 #include "control/health/service_meter.h"
@@ -22,6 +23,7 @@ class FailureDetector {
                                                .slowness = Slowness(context_.run->options),
                                                .since = context_.now});
     links_.add_nodes();
+    capacity_.add_nodes(*context_.run);
   }
 
   // Returns whether it is now that node's newest.
@@ -62,8 +64,6 @@ class FailureDetector {
   bool only_gives_way(NodeId node) const {
     return up(node) && report(node)->trouble.empty() && links_.blamed_for(node) != kNoNode;
   }
-  // It is too slow, but nothing waits for it: its twins compute, and it stores their blocks in time.
-  bool only_trails(NodeId node) const { return only_slow(node) && !nodes_[node].slowness.holds_others_up(); }
   // What this member last found it too slow for.
   const std::string& why_slow(NodeId node) const { return nodes_[node].why_slow; }
   bool ever_slow(NodeId node) const { return nodes_[node].slow_for > 0; }
@@ -83,6 +83,7 @@ class FailureDetector {
   std::vector<NodeId> storing_apart_from(NodeId node) const;
   bool link_broken(NodeId one, NodeId other) const { return links_.broken(one, other); }
   const BrokenLinks& links() const { return links_; }
+  const CapacityGauge& capacity() const { return capacity_; }
   // Empty in an unpaced run.
   const ServiceMeter& meter(NodeId node) const { return nodes_[node].meter; }
   // As SpeedGauge has it, at the last review.
@@ -130,6 +131,7 @@ class FailureDetector {
   void hear(Entry& entry) const;
   bool silent(NodeId node) const;
   void watch(NodeId node, const msg::Report& report, Tick due);
+  bool is_saved_without(ModuleId module, NodeId node, Tick due) const;
   Sighting sighting(ModuleId module, NodeId node) const;
   std::string describe(Slowness::Verdict verdict) const;
   void compare_service_times();
@@ -152,6 +154,7 @@ class FailureDetector {
   Tick run_lag_ = 0;
   std::set<NodeId> awaited_;  // they have some module's only copy, and are in trouble or catching up
   std::vector<Entry> nodes_;
+  CapacityGauge capacity_{*context_.run};
   SpeedGauge gauge_;
   std::vector<double> slowdowns_;
   BrokenLinks links_{context_};

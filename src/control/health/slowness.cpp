@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/balancing/capacity.h"
 #include "control/health/time_outs.h"
 #include "protocol/leads.h"
 
@@ -15,8 +16,8 @@ constexpr Tick kFarBehind = kTimeOut / 3;
 constexpr Tick kPatience = kTimeOut - kFarBehind;
 // Nothing waits for a copy that has a twin, nor for a new holder, which must first write a whole tail.
 constexpr Tick kLongPatience = 3 * kTimeOut;
-// Sound machines of one cluster differ by less.
-constexpr double kContrast = 1.5;
+// A new keeper must copy the whole record, and a machine that has turned bad is mostly good again sooner.
+constexpr Tick kLongestSpell = 30 * kSecond / kTickLength;
 // Those whose cores are all busy differ by more.
 constexpr double kContrastWhileLate = 2;
 
@@ -39,17 +40,18 @@ bool Slowness::trails_in_saving(const Copy& copy, const Evidence& evidence) {
 
 // A copy that is more than the lead behind could not stand in for its twin unnoticed.
 bool Slowness::slower_than_twin(const Copy& copy, const Evidence& evidence) const {
-  const auto& [own, twin, events, in_burst] = copy;
-  if (twin.status == nullptr || own.status->computed < 0 ||
+  const auto& [own, twin, events, in_burst, is_movable, is_covered] = copy;
+  if (is_movable || twin.status == nullptr || own.status->computed < 0 ||
       own.lag() <= std::max<Tick>(twin.lag(), 0) + allowed_lag_)
     return false;
   // Where all machines are short of time, each in turn seems the slowest, and moves only add to their work.
   if (evidence.run_far_behind) return false;
   if (!is_late(twin, evidence))
-    return own.service_ms > kContrast * std::max(twin.service_ms, evidence.usual_service_ms);
+    return own.service_ms > kNotableContrast * std::max(twin.service_ms, evidence.usual_service_ms);
   // Copies then wait for threads on sound nodes too, so it must compute slowly. Outside a burst, one that
   // stays far behind leaves its twin the only sender, and the run makes up no time.
-  if (!in_burst && own.lag() > twin.lag() + 2 * kBlockTicks && evidence.slowdown > kContrast) return true;
+  if (!in_burst && own.lag() > twin.lag() + 2 * kBlockTicks && evidence.slowdown > kNotableContrast)
+    return true;
   return evidence.slowdown > kContrastWhileLate && evidence.slowdown * evidence.planned_load > kFullLoad;
 }
 
@@ -69,7 +71,7 @@ bool Slowness::slower_than_before(const Copy& copy, const Evidence& evidence, Ti
   if (charges.slow_for == 0) charges.lag_before = own.lag();
   if (!losing || charges.usual_service_ms == 0) return false;
   const double expected = charges.usual_service_ms * std::max(1.0, charges.events / charges.usual_events);
-  return own.service_ms > kContrast * std::max(expected, evidence.usual_service_ms);
+  return own.service_ms > kNotableContrast * std::max(expected, evidence.usual_service_ms);
 }
 
 void Slowness::see(const Evidence& evidence) {
@@ -93,6 +95,7 @@ void Slowness::see(const Evidence& evidence) {
     const std::uint32_t lacking = copy.own.status->lists_lacking;
     if (lacking < std::exchange(charges.files_lacking, lacking))
       charges.saves_until = std::max(charges.saves_until, due + kLongPatience);
+    charges.grace = copy.is_covered ? kLongestSpell : 0;
     const bool slow = has_twins_
                           ? slower_than_twin(copy, evidence)
                           : copy.own.status->live && slower_than_before(copy, evidence, elapsed, charges);
@@ -105,16 +108,11 @@ void Slowness::see(const Evidence& evidence) {
 
 std::optional<Slowness::Verdict> Slowness::verdict() const {
   for (const auto& [module, charges] : charges_) {
-    if (seen_at_ > charges.saves_until) return Verdict{Verdict::Kind::kSaves, module};
+    if (seen_at_ > charges.saves_until + charges.grace) return Verdict{Verdict::Kind::kSaves, module};
     if (charges.slow_for == patience_)
       return Verdict{has_twins_ ? Verdict::Kind::kComputes : Verdict::Kind::kHoldsUpTheRun, module};
   }
   return std::nullopt;
-}
-
-bool Slowness::holds_others_up() const {
-  return !has_twins_ ||
-         std::ranges::any_of(charges_, [&](const auto& copy) { return seen_at_ > copy.second.saves_until; });
 }
 
 }  // namespace myelin

@@ -23,6 +23,8 @@ class Slowness {
     Sighting twin;                        // without a status if that node is down
     std::optional<std::uint64_t> events;  // in its newest block, if the report has one
     bool in_burst = false;                // by its twin's cost
+    bool is_movable = false;              // its computing can go to a better machine without a verdict
+    bool is_covered = false;              // other holders save the module in time without it
   };
   struct Evidence {
     std::vector<Copy> copies;     // those that are meant to stay
@@ -45,13 +47,13 @@ class Slowness {
 
   void see(const Evidence& evidence);
   std::optional<Verdict> verdict() const;
-  bool holds_others_up() const;
 
  private:
   // What is held against one copy.
   struct Charges {
     Tick saves_until = 0;  // the time by which it must next have kept up with saving
     Tick slow_for = 0;     // the time for which it was late and slow, less half of that for which it was not
+    Tick grace = 0;        // on top of that, while nothing waits for it
     std::uint32_t files_lacking = 0;
     // Without a twin, the copy is measured against its own past.
     Tick lag_before = 0;  // when `slow_for` was last 0

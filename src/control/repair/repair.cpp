@@ -55,7 +55,7 @@ class PlacementRepair {
       load_[nodes_[0]] += work(module, true);
     }
     for (const std::size_t slot : {0, 1}) {
-      if (!must_go(slot)) continue;
+      if (!failed(nodes_[slot])) continue;
       const bool is_lost = !detector_.can_store(nodes_[slot]);
       fill(slot, substitute(slot));
       if (is_lost) call_reserve_with_pages(slot);
@@ -72,7 +72,7 @@ class PlacementRepair {
       ready(next, slot) ? fill(slot, node) : returning.push_back(next);
     };
     for (const std::size_t slot : {0, 1}) {
-      const NodeId next = destination(context_, detector_, module, slot);
+      const NodeId next = homes()[slot];
       if (next != nodes_[slot] && may_take_over(next, slot)) hand_over(slot, next);
     }
     if (returning.empty() && !run_.domains.apart(nodes_[0], nodes_[1])) {
@@ -134,11 +134,6 @@ class PlacementRepair {
     const std::vector<Holder>& holders = context_.placement.holders[module_];
     return !holders[slot].computes && bound_for(holders, slot) != holders[slot].node;
   }
-  // A slow copy is of more use than none until its successor has caught up.
-  bool must_go(std::size_t slot) const {
-    const NodeId next = destination(context_, detector_, module_, slot);
-    return failed(nodes_[slot]) && !(detector_.only_trails(nodes_[slot]) && may_take_over(next, slot));
-  }
   bool sound(NodeId node) const { return detector_.sound(node); }
   bool steady(NodeId node) const { return detector_.steady(node); }
   const Homes& homes() const { return context_.placement.homes(run_.plan, module_); }
@@ -169,13 +164,12 @@ class PlacementRepair {
     // An overloaded run has no time to spare for a third copy, which would never draw level.
     const bool cannot_draw_level = context_.far_behind() && computes(1);
     return complete(next, context_.progress.over() ? 0 : kCloseEnough) &&
-           (!next.computes || must_go(slot) || cannot_draw_level ||
+           (!next.computes || failed(nodes_[slot]) || cannot_draw_level ||
             keeps_up(detector_, module_, next.node, nodes_[slot]));
   }
   // A home that has come back as the standby cannot return by way of a third holder.
   bool standby_should_compute() {
-    return !computes(1) && !context_.progress.over() &&
-           nodes_[1] == destination(context_, detector_, module_, 0) && steady(nodes_[1]) &&
+    return !computes(1) && !context_.progress.over() && nodes_[1] == homes()[0] && steady(nodes_[1]) &&
            has_memory(nodes_[1]);
   }
 
@@ -202,8 +196,10 @@ class PlacementRepair {
   // In ms for a tick. Machines differ, and from minute to minute, so this goes by what they do now.
   double strain_with_module(NodeId node, std::size_t slot) {
     if (!computes(slot)) return load_with_module(node, slot);
-    if (!outlook_) outlook_.emplace(context_, take_measurements(context_, detector_));
-    return outlook_->load_with(module_, slot, node) + outlook_->loop_with(module_, slot, node);
+    if (!outlook_) outlook_.emplace(context_, detector_, detector_.capacity().work());
+    const double lost = detector_.capacity()[node].lost.feared();
+    return outlook_->load_with(module_, slot, node) / (1 - lost) + lost +
+           outlook_->loop_with(module_, slot, node);
   }
   // A slow copy is better than one that makes another node's modules slow too.
   bool relieves(NodeId node, std::size_t slot) const {
@@ -357,20 +353,6 @@ entry::Place repair_placement(const RunContext& context, const FailureDetector& 
   return place;
 }
 
-NodeId destination(const RunContext& context, const FailureDetector& detector, ModuleId module,
-                   std::size_t slot) {
-  const Homes& homes = context.placement.homes(context.run->plan, module);
-  const std::vector<Holder>& holders = context.placement.holders[module];
-  // There is one heir at most.
-  if (!detector.only_trails(holders[slot].node) || detector.only_trails(holders[1 - slot].node))
-    return homes[slot];
-  for (const Holder& third : context.placement.extras(module)) {
-    if (third.computes && !third.helps && !third.is_guest() && std::ranges::count(homes, third.node) == 0)
-      return third.node;
-  }
-  return homes[slot];
-}
-
 bool keeps_up(const FailureDetector& detector, ModuleId module, NodeId third, NodeId holder) {
   const auto lag = detector.lag(module, third);
   // Its copies catch up one by one, so the first would be handed over to a machine that is as slow as ever.
@@ -396,7 +378,7 @@ NodeId best_source(const RunContext& context, const FailureDetector& detector, M
     } else if (holders[slot].node == node && computer(holders, slot) != node) {
       // A keeper stays with its guest, since each change of source has blocks sent twice.
       if (!is_late(slot)) leaving = computer(holders, slot);
-    } else if (!is_late(1 - slot) && destination(context, detector, module, slot) == node) {
+    } else if (!is_late(1 - slot) && context.placement.homes(context.run->plan, module)[slot] == node) {
       leaving = holders[slot].node;
     }
   }

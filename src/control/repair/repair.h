@@ -9,11 +9,6 @@ namespace myelin {
 // zones, and lets a holder go once two others have everything. No moves if all is as it should be.
 entry::Place repair_placement(const RunContext& context, const FailureDetector& detector);
 
-// Where that holder's copy is to go: home, or from a node that only trails to its heir. That is a third
-// holder which computes, and is no home.
-NodeId destination(const RunContext& context, const FailureDetector& detector, ModuleId module,
-                   std::size_t slot);
-
 // Whether a third copy could take the place of `holder`'s without making a tick late.
 bool keeps_up(const FailureDetector& detector, ModuleId module, NodeId third, NodeId holder);
 

@@ -21,14 +21,15 @@ bool SecondCopies::measure() {
   const Tick ticks = context_.progress.saved - std::exchange(measured_until_, context_.progress.saved);
   // After a gap, another member has led meanwhile.
   if (ticks <= 0 || ticks > kPeriodTicks) return false;
-  const Measurements now = take_measurements(context_, detector_);
-  open_.work.resize(now.work.size());
-  open_.load_of_thread.resize(now.slowness.size());
+  const CapacityGauge& now = detector_.capacity();
+  open_.work.resize(now.work().size());
+  open_.load_of_thread.resize(context_.run->nodes.size());
   const double weight = static_cast<double>(ticks) / static_cast<double>(open_.ticks += ticks);
-  for (ModuleId module = 0; double& mean : open_.work) mean += weight * (now.work[module++] - mean);
-  for (NodeId node = 0; node < now.slowness.size(); ++node) {
+  for (ModuleId module = 0; double& mean : open_.work) mean += weight * (now.work()[module++] - mean);
+  for (NodeId node = 0; node < context_.run->nodes.size(); ++node) {
     double& mean = open_.load_of_thread[node];
-    mean += weight * (now.slowness[node] / context_.run->nodes[node].threads - mean);
+    mean += weight *
+            (now[node].slowness / (1 - now[node].lost.instant()) / context_.run->nodes[node].threads - mean);
   }
   if (context_.progress.lateness_us > 0) open_.late_ticks += ticks;
   if (open_.ticks < kPeriodTicks) return false;

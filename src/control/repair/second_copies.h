@@ -2,7 +2,9 @@
 
 #include <deque>
 
-#include "control/balancing/relief.h"
+#include "control/balancing/rebalancing.h"
+#include "control/health/failure_detector.h"
+#include "protocol/leads.h"
 
 namespace myelin {
 

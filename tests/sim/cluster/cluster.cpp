@@ -70,6 +70,7 @@ class WatchedNode final : public Actor, private Host {
   Nanos unread_for() override { return host_.unread_for(); }
   std::uint64_t random() override { return host_.random(); }
   Nanos cpu_used() override { return host_.cpu_used(); }
+  MachineTimes machine_times() override { return host_.machine_times(); }
   std::size_t backlog(Peer to, Channel channel) override { return host_.backlog(to, channel); }
   void impair_links(const LinkConditions& conditions) override { host_.impair_links(conditions); }
   std::shared_ptr<TickHost> tick_host() override { return host_.tick_host(); }

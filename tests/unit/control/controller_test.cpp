@@ -31,18 +31,20 @@ TEST_F(LateRunTest, TheFasterTwinLeadsUntilTheBurstIsOver) {
 }
 
 TEST_F(LateRunTest, ASlowNodeIsReplacedWhileItsTwinIsLateToo) {
+  reports_times = true;
   set_lag(500);
   machines[1].slowness = 5;
   machines[1].lag = 700;
-  EXPECT_THAT(play(3 * kSecond), Contains(HasSubstr("from n1 to n3: that node is too slow")));
+  EXPECT_THAT(play(3 * kSecond), Contains(HasSubstr("from n1 to n3: that node needs")));
   EXPECT_THAT(computing(), ElementsAre(0, 0, 3, 3));
 }
 
 TEST_F(LateRunTest, ANodeThatLeavesItsTwinTheOnlySenderIsReplacedThoughItsThreadsWouldDo) {
+  reports_times = true;
   set_lag(500);
   machines[1].slowness = 1.8;
   machines[1].lag = 700;
-  EXPECT_THAT(play(3 * kSecond), Contains(HasSubstr("that node is too slow")));
+  EXPECT_THAT(play(3 * kSecond), Contains(HasSubstr("moves from n1")));
 }
 
 TEST_F(LateRunTest, ANodeThatOnlyFollowsIsNotBlamed) {

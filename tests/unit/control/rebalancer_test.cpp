@@ -11,18 +11,29 @@ using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using Holders = std::vector<Holder>;
 
-constexpr Nanos kLongEnough = 10 * kSecond;
+constexpr Nanos kLongEnough = 12 * kSecond;
 
 class RebalancerTest : public testing::SteeredRun {
  protected:
-  using SteeredRun::SteeredRun;
+  explicit RebalancerTest(const std::function<void(myelin::Setup&)>& change = [](myelin::Setup&) {})
+      : SteeredRun(change) {
+    reports_times = true;
+    play(kSecond);
+  }
+
+  std::vector<std::string> moves_in(Nanos time) {
+    std::vector<std::string> reasons = play(time);
+    std::erase_if(reasons,
+                  [](const std::string& reason) { return reason.find(" moves from ") == reason.npos; });
+    return reasons;
+  }
 };
 
 TEST_F(RebalancerTest, LastingActivityIsSpreadOnceAndStaysSpreadWhenItEnds) {
   work = {0.5, 0.45};
   EXPECT_THAT(play(7 * kSecond), IsEmpty());
-  EXPECT_THAT(play(5 * kSecond),
-              ElementsAre(HasSubstr("moves from n0 to n2: that node needs"), HasSubstr("from n1 to n3")));
+  EXPECT_THAT(moves_in(5 * kSecond),
+              ElementsAre(HasSubstr("moves from n0 to n3: that node needs"), HasSubstr("from n1 to n2")));
   EXPECT_THAT(computing(), ElementsAre(0, 1, 2, 3));
   work = {0.2, 0.2};
   EXPECT_THAT(play(100 * kSecond), IsEmpty());
@@ -47,42 +58,117 @@ TEST_F(RebalancerTest, AModuleThatFitsNowhereIsNotHandedOn) {
 
 TEST_F(RebalancerTest, AMachineThatHasSlowedDownIsEmptiedAndNotUsedForRelief) {
   machines[0].slowness = 4;
-  play(kLongEnough + 2 * kSecond);
+  machines[3].lag = 100;
+  play(kSecond);
+  machines[3].lag = -8;
+  play(kSecond);
   EXPECT_EQ(computing().count(0), 0);
   play(100 * kSecond);
   work = {0.45, 0.45};
+  EXPECT_THAT(moves_in(30 * kSecond), ElementsAre(HasSubstr("to n2")));
+  EXPECT_EQ(computing().count(0), 0);
+}
+
+TEST_F(RebalancerTest, AMachineThatTurnsBadIsLeftWithinASecondAndNothingMovesBack) {
+  machines[0].stolen = 0.35;
+  EXPECT_THAT(play(kSecond),
+              ElementsAre(::testing::ContainsRegex("from n0 to n3: .* loses [0-9]+% of its time"),
+                          HasSubstr("the move from n0 to n3 took")));
+  EXPECT_THAT(computing(), ElementsAre(1, 1, 3, 3));
+  EXPECT_THAT(context.placement.staying(0), ElementsAre(0, 1)) << "the keepers stay";
+  machines[0].stolen = 0;
+  EXPECT_THAT(play(300 * kSecond), IsEmpty());
+}
+
+TEST_F(RebalancerTest, AMomentsStallMovesNothing) {
+  for (int round = 0; round < 5; ++round) {
+    machines[0].stolen = 0.9;
+    EXPECT_THAT(play(100 * kMillisecond), IsEmpty());
+    machines[0].stolen = 0;
+    EXPECT_THAT(play(5 * kSecond), IsEmpty());
+  }
+}
+
+TEST_F(RebalancerTest, BothTwinsLeaveAtOnceWhileTheRunIsLate) {
+  machines[0].stolen = machines[1].stolen = 0.5;
+  machines[0].lag = machines[1].lag = machines[2].lag = machines[3].lag = 200;
+  play(kSecond);
+  EXPECT_THAT(computing(), ElementsAre(2, 2, 3, 3));
+}
+
+TEST_F(RebalancerTest, ASpareThatIsAsBadGetsNothing) {
+  machines[0].stolen = machines[2].stolen = machines[3].stolen = 0.3;
+  EXPECT_THAT(play(20 * kSecond), IsEmpty());
+  machines[2].stolen = 0;
+  EXPECT_THAT(moves_in(5 * kSecond), ElementsAre(HasSubstr("from n0 to n2")));
+}
+
+TEST_F(RebalancerTest, AFullMachineGivesNothingToABadOneWithRoom) {
+  machines[2].stolen = machines[3].stolen = 0.3;
+  work = {0.45, 0.45};
+  EXPECT_THAT(play(2 * kLongEnough), IsEmpty());
+}
+
+TEST_F(RebalancerTest, TheSpareWithTheBetterPastIsChosen) {
+  machines[3].stolen = 0.5;
+  play(20 * kSecond);
+  machines[3].stolen = 0;
+  play(5 * kSecond);
+  machines[0].stolen = 0.6;
+  EXPECT_THAT(moves_in(2 * kSecond), ElementsAre(HasSubstr("from n0 to n2")));
+}
+
+TEST_F(RebalancerTest, ACopyAvoidsTheMachineThatTurnsBadTogetherWithItsTwins) {
+  // Neither spare has a better past, and the two that compute have no better place meanwhile.
+  machines[0].stolen = machines[1].stolen = machines[2].stolen = machines[3].stolen = 0.1;
+  play(kSecond);
+  machines[2].memory = machines[3].memory = 1;
+  for (const NodeId spare : {3, 2, 3, 2}) {
+    machines[0].stolen = machines[2].stolen = machines[3].stolen = 0;
+    machines[spare].stolen = 0.4;
+    machines[1].stolen = spare == 3 ? 0.4 : 0;
+    play(5 * kSecond);
+  }
+  machines[2].stolen = 0;
+  play(20 * kSecond);
+  machines[2].memory = machines[3].memory = 0;
+  machines[0].stolen = 0.6;
+  EXPECT_THAT(moves_in(2 * kSecond), ElementsAre(HasSubstr("from n0 to n2")));
+}
+
+TEST_F(RebalancerTest, NodesThatShareTheirCoresDoNotTradeWork) {
+  for (Machine& machine : machines) machine.times.core_set = 7;
+  machines[0].stolen = machines[1].stolen = 0.4;
   EXPECT_THAT(play(30 * kSecond), IsEmpty());
 }
 
-TEST_F(RebalancerTest, ANewHomeOutlastsItsFailureAndASnapshot) {
+TEST_F(RebalancerTest, MachinesThatTurnBadUnderAnyWorkAreSoonTriedOnlyRarely) {
+  std::size_t moves = 0;
+  for (int tenth = 0; tenth < 1200; ++tenth) {
+    for (NodeId node = 0; node < machines.size(); ++node)
+      machines[node].stolen = computing().contains(node) ? 0.3 : 0;
+    moves += moves_in(kSecond / 10).size();
+  }
+  EXPECT_LE(moves, 2 * 12) << "one in 10 s for each copy";
+}
+
+TEST_F(RebalancerTest, AGuestThatFailsHandsTheCopiesOnAndASnapshotKeepsItsPlace) {
   machines[0].slowness = 2.2;
-  play(2 * kLongEnough);
+  play(kLongEnough);
   ledger.restore(ledger.snapshot());
   context.placement = ledger.placement();
-  EXPECT_THAT(computing(), ElementsAre(0, 1, 1, 2));
-  machines[2].memory = -1;
-  play(2 * kSecond);
-  EXPECT_THAT(computing(), ElementsAre(0, 1, 1, 3));
-  machines[2].memory = 0;
-  play(3 * kSecond);
-  EXPECT_THAT(computing(), ElementsAre(0, 1, 1, 2));
+  EXPECT_THAT(computing(), ElementsAre(1, 1, 3, 3));
+  machines[3].memory = -1;
+  play(4 * kSecond);
+  EXPECT_THAT(computing(), ElementsAre(1, 1, 2, 2));
 }
 
-TEST_F(RebalancerTest, ANodeWithALongRoundTripGivesAllToOneSpareOnlyIfItsLeadSuffers) {
+TEST_F(RebalancerTest, ANodeWithALongRoundTripGivesAllToOneSpare) {
+  machines[1].round_trip = 2 * kMillisecond;
+  EXPECT_THAT(play(kLongEnough), IsEmpty());
   machines[1].round_trip = 6 * kMillisecond;
-  EXPECT_THAT(play(2 * kLongEnough), IsEmpty());
-  machines[1].lag = -2;
-  EXPECT_THAT(play(kLongEnough), ElementsAre(HasSubstr("round trip"), HasSubstr("round trip")));
+  EXPECT_THAT(moves_in(2 * kSecond), ElementsAre(HasSubstr("round trip")));
   EXPECT_THAT(computing(), ElementsAre(0, 0, 3, 3)) << "node 2 is a member of the input log";
-}
-
-TEST_F(RebalancerTest, ANewHomeThatDoesNotKeepUpIsGivenUp) {
-  machines[0].slowness = 2.2;
-  machines[2].lag = 20;
-  play(kLongEnough + 2 * kSecond);
-  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1, 2));
-  EXPECT_THAT(play(8 * kSecond), ElementsAre(HasSubstr("stays where it is"), HasSubstr("to n3")));
-  EXPECT_THAT(computing(), ElementsAre(0, 1, 1, 3));
 }
 
 TEST_F(RebalancerTest, ANodeThatWasTooSlowGetsNothingBackWhileItIsStillOverloaded) {
@@ -97,6 +183,16 @@ TEST_F(RebalancerTest, ANodeThatWasTooSlowGetsNothingBackWhileItIsStillOverloade
   EXPECT_EQ(computing().count(0), 0);
 }
 
+TEST_F(RebalancerTest, AHomeThatDoesNotKeepUpIsGivenUp) {
+  machines[2].lag = 20;
+  ledger.apply(entry::Place{{{0, context.placement.holders[0], {2, 1}}}});
+  context.placement = ledger.placement();
+  play(kSecond);
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1, 2));
+  EXPECT_THAT(play(8 * kSecond), ElementsAre(HasSubstr("stays where it is")));
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
+}
+
 class TrailingNodeTest : public RebalancerTest {
  protected:
   TrailingNodeTest() {
@@ -106,41 +202,24 @@ class TrailingNodeTest : public RebalancerTest {
   }
 };
 
-TEST_F(TrailingNodeTest, ComputesOnUntilOneSpareKeepsUpAndGetsAllBackOnceItIsSteady) {
-  EXPECT_THAT(play(4 * kSecond), ElementsAre(HasSubstr("from n0 to n3: that node is too slow"),
-                                             HasSubstr("from n0 to n3: that node is too slow")));
+TEST_F(TrailingNodeTest, ComputesOnUntilOneSpareKeepsUp) {
+  EXPECT_THAT(play(2 * kSecond), ElementsAre(HasSubstr("from n0 to n3")));
   EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1, 3, 3));
   EXPECT_EQ(best_source(context, detector, 0, 3), 0) << "the twin has no time to spare";
   machines[3].lag = -8;
   play(kSecond);
   EXPECT_THAT(computing(), ElementsAre(1, 1, 3, 3));
-  machines[0] = {};
-  EXPECT_THAT(play(13 * kSecond), IsEmpty());
-  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
-}
-
-TEST_F(TrailingNodeTest, GetsNothingBackDuringALongSpellAndAllAfterIt) {
-  machines[3].lag = -8;
-  play(5 * kSecond);
-  int seconds_on_trial = 0;
-  for (int second = 0; second < 200; ++second) {
-    play(kSecond);
-    for (const Holders& holders : context.placement.holders) ASSERT_EQ(holders[0].node, 3) << second;
-    seconds_on_trial += computing().contains(0) ? 1 : 0;
-  }
-  EXPECT_LT(seconds_on_trial, 30);
-  machines[0] = {};
-  play(270 * kSecond);
-  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
+  EXPECT_THAT(play(200 * kSecond), IsEmpty());
+  EXPECT_FALSE(detector.ever_slow(0));
 }
 
 TEST_F(TrailingNodeTest, GoesToAnotherSpareIfTheFirstNeverKeepsUp) {
-  EXPECT_THAT(play(14 * kSecond), ::testing::Contains(HasSubstr("does not move to n3")));
+  EXPECT_THAT(play(5 * kSecond), ::testing::Contains(HasSubstr("from n0 to n3 is called off")));
   EXPECT_THAT(computing(), ElementsAre(1, 1, 2, 2));
 }
 
 TEST_F(TrailingNodeTest, GoesAtOnceIfItsSpareDies) {
-  play(4 * kSecond);
+  play(2 * kSecond);
   machines[3].memory = -1;
   play(kSecond);
   EXPECT_THAT(computing(), ElementsAre(1, 1, 2, 2));
@@ -148,9 +227,29 @@ TEST_F(TrailingNodeTest, GoesAtOnceIfItsSpareDies) {
 
 TEST_F(RebalancerTest, NothingGoesToANodeWithoutTheMemory) {
   machines[0].slowness = 2.2;
-  machines[2].memory = 1;
-  play(2 * kLongEnough);
-  EXPECT_THAT(computing(), ElementsAre(0, 1, 1, 3));
+  machines[3].memory = 1;
+  play(kLongEnough);
+  EXPECT_THAT(computing(), ElementsAre(1, 1, 2, 2));
+}
+
+TEST_F(RebalancerTest, NothingGoesToANodeThatIsBeingDrained) {
+  context.progress.draining = {3};
+  machines[0].stolen = 0.5;
+  play(kLongEnough);
+  EXPECT_THAT(computing(), ElementsAre(1, 1, 2, 2));
+}
+
+struct ZonedSparesTest : RebalancerTest {
+  ZonedSparesTest()
+      : RebalancerTest([](myelin::Setup& setup) {
+          for (NodeId node = 0; node < 4; ++node) setup.nodes[node].zone = node % 2 == 0 ? "east" : "west";
+        }) {}
+};
+
+TEST_F(ZonedSparesTest, ACopyStaysOutOfItsTwinsZone) {
+  machines[0].stolen = 0.5;
+  play(kLongEnough);
+  EXPECT_THAT(computing(), ElementsAre(1, 1, 2, 2));
 }
 
 struct PinnedModulesTest : RebalancerTest {
@@ -162,6 +261,7 @@ struct PinnedModulesTest : RebalancerTest {
 
 TEST_F(PinnedModulesTest, DoNotMove) {
   work = {0.5, 0.45};
+  machines[0].stolen = 0.3;
   EXPECT_THAT(play(2 * kLongEnough), IsEmpty());
 }
 
@@ -171,6 +271,7 @@ struct RunThatIsToStayTest : RebalancerTest {
 
 TEST_F(RunThatIsToStayTest, MovesNothing) {
   work = {0.5, 0.45};
+  machines[0].stolen = 0.3;
   EXPECT_THAT(play(2 * kLongEnough), IsEmpty());
 }
 

@@ -17,7 +17,9 @@ class SteeredRun : public ::testing::Test, protected LoneNode {
     Tick computed = 0;
     Tick disk_lag = 0;
     std::int64_t memory = 0;
+    double stolen = 0;
     HopStages stages;
+    MachineTimes times{.cores = 1};
   };
 
   explicit SteeredRun(const std::function<void(myelin::Setup&)>& change = [](myelin::Setup&) {})
@@ -41,10 +43,11 @@ class SteeredRun : public ::testing::Test, protected LoneNode {
     machine.computed = std::max(due - machine.lag, machine.computed + 1);
     for (ModuleId module = 0; module < work.size(); ++module) {
       const Holder* holder = context.placement.find(module, node);
-      if (holder != nullptr && holder->stores_only)
+      if (holder != nullptr && (holder->stores_only || (reports_times && !holder->computes)))
         report.copies.push_back({{.module = module, .durable = due, .held = due}});
       if (holder == nullptr || !holder->computes || machine.memory < 0) continue;
-      const auto cost = static_cast<Nanos>(work[module] * machine.slowness * kTickLength);
+      const auto cost =
+          static_cast<Nanos>(work[module] * machine.slowness / (1 - machine.stolen) * kTickLength);
       report.copies.push_back({{.module = module,
                                 .computed = machine.computed,
                                 .live = true,
@@ -55,6 +58,11 @@ class SteeredRun : public ::testing::Test, protected LoneNode {
       machine.stages.round_trip.add(machine.round_trip);
     }
     report.usage.stages = machine.stages;
+    if (reports_times) {
+      const Nanos passed = context.now - std::exchange(machine.times.at, context.now);
+      machine.times.missed += static_cast<Nanos>(static_cast<double>(passed) * machine.stolen);
+      report.usage.machine = machine.times;
+    }
     if (machine.memory >= 0) detector.receive(node, report);
   }
 
@@ -86,6 +94,7 @@ class SteeredRun : public ::testing::Test, protected LoneNode {
     return nodes;
   }
 
+  bool reports_times = false;
   std::array<double, 2> work{0.2, 0.2};
   std::array<Machine, 4> machines;  // one with less than no memory is silent
   Ledger ledger{*context.run};
