@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/parallel.h"
 #include "client/block_reader.h"
 #include "protocol/raster.h"
 
@@ -13,24 +14,28 @@ struct SpikeBatch {
   std::vector<ModuleId> module;
   std::vector<NeuronId> neuron;
   std::vector<std::uint8_t> step;  // within the tick
-
-  // Without `steps`, all are 0.
-  void add(Tick fired, ModuleId in, std::span<const NeuronId> neurons, ByteView steps = {}) {
-    tick.insert(tick.end(), neurons.size(), fired);
-    module.insert(module.end(), neurons.size(), in);
-    neuron.insert(neuron.end(), neurons.begin(), neurons.end());
-    append(step, steps);
-    step.resize(neuron.size());
-  }
 };
 
-// The recorded spikes of saved ticks, without gaps.
+// Where spikes are to be written: the columns of a SpikeBatch.
+struct SpikeColumns {
+  Tick* tick = nullptr;
+  ModuleId* module = nullptr;
+  NeuronId* neuron = nullptr;
+  std::uint8_t* step = nullptr;
+};
+
+// The recorded spikes of saved ticks, without gaps. Blocks with many are decoded on several threads, which
+// run none of the caller's code.
 class SpikeReader {
  public:
   SpikeReader(const RunFolder& folder, const Selection& selection);
 
   // Overwrites `batch`. False at the end. Throws RunError.
   bool next(SpikeBatch& batch);
+  // The same into the caller's own arrays. `make_room` gives those, for so many spikes of ticks [start,
+  // stop).
+  using MakeRoom = std::function<SpikeColumns(Tick start, Tick stop, std::size_t spikes)>;
+  bool write_next(const MakeRoom& make_room);
   // The same without the copying: calls visit(tick, module, neurons) for each tick and module, in order,
   // up to the end of a block. A neuron is there once for each step in which it fired.
   template <class Visit>
@@ -53,7 +58,9 @@ class SpikeReader {
   bool wait(Nanos timeout) { return blocks_.wait(timeout); }
 
  private:
+  Parallel& threads_for_row();
   void decode_row();
+  void write_tick(Tick tick, const SpikeColumns& columns, std::size_t first) const;
   std::span<const NeuronId> joined(std::span<const Raster> parts, Tick tick);
   std::span<const NeuronId> without_steps(std::span<const NeuronId> spikes, ModuleId module);
 
@@ -65,6 +72,7 @@ class SpikeReader {
   std::vector<NeuronId> joined_;
   std::vector<NeuronId> neurons_;
   Bytes steps_;
+  std::unique_ptr<Parallel> pool_;  // from the first large row on
 };
 
 }  // namespace myelin

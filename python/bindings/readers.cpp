@@ -32,11 +32,11 @@ struct Span {
 };
 
 // After an error the batch ends with what it has, and the next meets that error again if it lasts.
-template <class Reader, class Visit>
-bool extend(Reader& reader, const Span& span, const Visit& visit) {
+template <class Reader>
+bool extend(Reader& reader, const Span& span, const std::function<bool()>& read_block) {
   const Span before = span;
   try {
-    return reader.wait(0) && reader.visit_next(visit);
+    return reader.wait(0) && read_block();
   } catch (const RunError&) {
     if (span != before) throw;
     return false;
@@ -44,34 +44,58 @@ bool extend(Reader& reader, const Span& span, const Visit& visit) {
 }
 
 // False if the time ran out with nothing read.
-template <class Reader, class Visit>
-bool fill(Reader& reader, double timeout, const Span& span, const Visit& visit) {
+template <class Reader>
+bool fill(Reader& reader, double timeout, const Span& span, const std::function<bool()>& read_block) {
   const bool ready = without_gil([&] {
     if (!reader.wait(to_nanos(timeout))) return false;
-    for (bool more = reader.visit_next(visit); more && !span.full();) more = extend(reader, span, visit);
+    for (bool more = read_block(); more && !span.full();) more = extend(reader, span, read_block);
     return true;
   });
   if (ready && span.start < 0) throw py::stop_iteration();
   return ready;
 }
 
+// A vector would zero its memory first, and on one thread.
+template <class T>
+class Column {
+ public:
+  T* extend(std::size_t count, std::size_t expected) {
+    if (size_ + count > capacity_) {
+      capacity_ = std::max({size_ + count, 2 * capacity_, expected});
+      const auto old = std::exchange(values_, std::make_unique_for_overwrite<T[]>(capacity_));
+      std::copy_n(old.get(), size_, values_.get());
+    }
+    return values_.get() + std::exchange(size_, size_ + count);
+  }
+  py::array_t<T> to_array() && {
+    if (!values_) return py::array_t<T>(0);
+    const py::capsule owner(values_.get(), [](void* values) { delete[] static_cast<T*>(values); });
+    return py::array_t<T>(size_, values_.release(), owner);
+  }
+
+ private:
+  std::unique_ptr<T[]> values_;
+  std::size_t size_ = 0;
+  std::size_t capacity_ = 0;
+};
+
 struct NextSpikes {
   py::object operator()(SpikeReader& reader, double timeout) {
-    SpikeBatch batch;
-    batch.tick.reserve(expected);
-    batch.module.reserve(expected);
-    batch.neuron.reserve(expected);
-    batch.step.reserve(expected);
+    Column<Tick> tick;
+    Column<ModuleId> module;
+    Column<NeuronId> neuron;
+    Column<std::uint8_t> step;
     Span span;
-    const auto add = [&](Tick tick, ModuleId module, std::span<const NeuronId> neurons) {
-      span.add(tick, neurons.size());
-      batch.add(tick, module, neurons, reader.steps());
+    const SpikeReader::MakeRoom make_room = [&](Tick start, Tick stop, std::size_t spikes) {
+      span.add(start, spikes);
+      span.stop = stop;
+      return SpikeColumns{tick.extend(spikes, expected), module.extend(spikes, expected),
+                          neuron.extend(spikes, expected), step.extend(spikes, expected)};
     };
-    if (!fill(reader, timeout, span, add)) return py::none();
+    if (!fill(reader, timeout, span, [&] { return reader.write_next(make_room); })) return py::none();
     expected = span.items + span.items / 8;
-    return py::make_tuple(span.start, span.stop, to_array(std::move(batch.tick)),
-                          to_array(std::move(batch.module)), to_array(std::move(batch.neuron)),
-                          to_array(std::move(batch.step)));
+    return py::make_tuple(span.start, span.stop, std::move(tick).to_array(), std::move(module).to_array(),
+                          std::move(neuron).to_array(), std::move(step).to_array());
   }
 
   std::size_t expected = 0;
@@ -84,7 +108,7 @@ py::object next_values(ValueReader& reader, double timeout) {
     span.add(tick, values.size());
     rows[index].insert(rows[index].end(), values.begin(), values.end());
   };
-  if (!fill(reader, timeout, span, add)) return py::none();
+  if (!fill(reader, timeout, span, [&] { return reader.visit_next(add); })) return py::none();
   py::dict arrays;
   for (auto& [index, values] : rows) {
     const std::array shape{values.size() / reader.width(index), reader.width(index)};

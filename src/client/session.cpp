@@ -28,12 +28,13 @@ constexpr Nanos kPatience = 60 * kSecond;
 Session::Session(const RunFolder& folder, Nodes nodes)
     : folder_(folder.as_it_is_now()),
       addresses_(folder_.addresses()),
-      takes_nodes_in_(nodes == Nodes::kOfTheRun && !local_),
+      takes_nodes_in_(nodes != Nodes::kOfTheFolder && !local_),
       patience_(folder_.manifest().local || RunClaim::stands(folder_.path()) ? kPatience
                                                                              : kPatienceWithoutSignOfLife) {
   check_own_nodes(folder_);
   pick_host();
   if (!takes_nodes_in_) client_->take_no_nodes_in();
+  if (nodes == Nodes::kThatAReaderNeeds) client_->cluster().ask_members_first();
   thread_ = std::thread([this] { serve(); });
 }
 

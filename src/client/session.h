@@ -14,7 +14,8 @@ namespace myelin {
 class Session final : Actor {
  public:
   // A check goes by the nodes that its folder has. Any other client follows the run onto added ones.
-  enum class Nodes : std::uint8_t { kOfTheRun, kOfTheFolder };
+  // A reader does too, and begins as ClusterView::ask_members_first says.
+  enum class Nodes : std::uint8_t { kOfTheRun, kOfTheFolder, kThatAReaderNeeds };
   explicit Session(const RunFolder& folder, Nodes nodes = Nodes::kOfTheRun);
   ~Session() override { close(); }
   // From then on the other calls throw RunError, as they do whatever ended the session's thread.

@@ -475,6 +475,26 @@ bool ClusterView::surveyed() const {
   return stored_ || std::ranges::all_of(nodes_, settled);
 }
 
+// True while it waits to see whether they will.
+bool ClusterView::members_may_do(Outbox& out) {
+  constexpr Nanos kTimeForMembers = 200 * kMillisecond;
+  if (!members_first_) return false;
+  members_first_until_ = std::min(members_first_until_, out.now + kTimeForMembers);
+  const auto is_out = [&](NodeId member) {
+    const NodeView& node = nodes_[member];
+    return node.disconnections > 0 || (node.status && (node.status->role < Role::kWorker ||
+                                                       node.status->progress.phase != Phase::kRunning));
+  };
+  if (surveying_ || std::ranges::any_of(members_, is_out) || halted() || out.due(members_first_until_)) {
+    next_round_ = 0;
+    asks_everyone_ = true;
+    members_first_ = false;
+  } else if (clocked() && reason_to_doubt().empty()) {
+    members_first_ = false;
+  }
+  return members_first_;
+}
+
 void ClusterView::poll(Outbox& out) {
   if (stored_) return;
   for (NodeId id = 0; id < nodes_.size(); ++id) {
@@ -482,7 +502,8 @@ void ClusterView::poll(Outbox& out) {
     const bool spoke = std::exchange(node.spoke, false);
     if (node.reachable && node.inflow.flows(out.host, id) && !spoke) note_load(node, out.now);
   }
-  if (!certain_ && first_contact_ != kNever) {
+  const bool only_members = members_may_do(out);
+  if (!certain_ && first_contact_ != kNever && !only_members) {
     known_ = known_ || out.due(first_contact_ + kWaitForLeader);
     // Members that were given up and are listed again can elect a leader for their old end.
     const auto has_spoken = [](const NodeView& node) {
@@ -500,7 +521,8 @@ void ClusterView::poll(Outbox& out) {
   if (out.every(eager ? survey_period : kRoundPeriod, next_round_)) {
     std::vector<NodeId> everyone(nodes_.size());
     std::iota(everyone.begin(), everyone.end(), 0);
-    ask_those_rested(eager || leaderless ? everyone : members_, out);
+    const bool all = std::exchange(asks_everyone_, false) || (!only_members && (eager || leaderless));
+    ask_those_rested(all ? everyone : members_, out);
     next_request_ = out.now + kRequestPeriod;
   }
   if (doubted_) ask_for_health(*doubted_, out);

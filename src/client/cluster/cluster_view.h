@@ -97,6 +97,9 @@ class ClusterView {
   // their log.
   Tick inherited_ticks() const { return std::min(earlier_saved_, kept_of(earlier_generation_).saved); }
 
+  // Before the first poll. If they show a run that is going on under its clock, no other node is asked how
+  // far it is. Otherwise any may know of a later history, and all are.
+  void ask_members_first() { members_first_ = true; }
   // Keeps asking every node, and the leader for everyone's health.
   void survey(bool on);
   // From now on it gathers the input log's notes, from the first. Each is taken once.
@@ -143,6 +146,7 @@ class ClusterView {
   void note_load(NodeView& node, Nanos now);
   void ask_those_rested(std::vector<NodeId> nodes, Outbox& out);
   void ask_those_not_loaded(std::vector<NodeId> nodes, Outbox& out);
+  bool members_may_do(Outbox& out);
   void follow_generation();
   void follow_progress(const msg::Status& status);
   void follow_leader(NodeId node, const msg::Status& status);
@@ -172,6 +176,9 @@ class ClusterView {
   bool stored_ = false;
   bool surveying_ = false;
   bool asks_members_ = false;
+  bool members_first_ = false;
+  bool asks_everyone_ = false;  // in the next round
+  Nanos members_first_until_ = kNever;
   std::optional<std::vector<NodeId>> doubted_;
   bool wants_notes_ = false;
   std::vector<msg::LoggedNote> notes_;

@@ -19,7 +19,7 @@ std::vector<ModuleId> select_modules(const Model& model, const std::vector<std::
 }
 
 StreamReader::StreamReader(const RunFolder& folder, bool follow, Tick to)
-    : session_(std::make_shared<Session>(folder)),
+    : session_(std::make_shared<Session>(folder, Session::Nodes::kThatAReaderNeeds)),
       follow_(follow),
       progress_(certain_progress(*session_, follow || RunClaim::stands(folder.path()), to)) {}
 

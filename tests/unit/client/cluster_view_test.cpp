@@ -21,6 +21,32 @@ TEST_F(View, AStaleNodeCannotEndTheRunBeforeTheOthersAnswer) {
   EXPECT_FALSE(client.cluster().ended());
 }
 
+TEST_F(View, AReaderOfALiveRunAsksOnlyTheMembers) {
+  client.cluster().ask_members_first();
+  poll();
+  for (int round = 0; round < 40; ++round, pass(25 * kMillisecond)) announce(64);
+  EXPECT_TRUE(client.cluster().certain());
+  EXPECT_THAT(receivers<msg::StatusRequest>(), ::testing::Not(Contains(3)));
+}
+
+TEST_F(View, AReaderAsksEveryNodeOnceAMemberSaysThatTheRunIsOver) {
+  client.cluster().ask_members_first();
+  poll();
+  EXPECT_THAT(receivers<msg::StatusRequest>(), ::testing::Not(Contains(3)));
+  progress.phase = Phase::kFinished;
+  from(1, status(Role::kWorker));
+  from(kLeader, status(Role::kLeader));
+  EXPECT_THAT(receivers<msg::StatusRequest>(), Contains(3));
+  EXPECT_FALSE(client.cluster().certain());
+}
+
+TEST_F(View, AReaderAsksEveryNodeIfTheMembersAreSilent) {
+  client.cluster().ask_members_first();
+  poll();
+  pass(250 * kMillisecond);
+  EXPECT_THAT(receivers<msg::StatusRequest>(), Contains(3));
+}
+
 TEST_F(View, CutFromTheLeaderItGoesByAFollowersClockUnlessThatLags) {
   announce(64);
   pass(3 * kSecond);
