@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/background.h"
+#include "control/repair/spared_past.h"
 #include "fork/recomputation.h"
 #include "launch/interrupts.h"
 #include "launch/this_machine.h"
@@ -33,6 +34,18 @@ NodeId node_to_restore_on(const ClusterView& view, ModuleId module, const std::m
                       node == view.leader(), view.health()[node].copies.size());
   };
   return fit.empty() ? kNoNode : std::ranges::min(fit, {}, cost);
+}
+
+// All that this holder lacks is on full disks, from which it is not meant to copy.
+bool is_spared_its_gap(const ClusterView& view, NodeId node, const CopyStatus& own) {
+  std::vector<ReportedCopy> others;
+  for (const Holder& holder : view.placement().holders[own.module]) {
+    const NodeHealth& health = view.health()[holder.node];
+    const auto copy = std::ranges::find(health.copies, own.module, &CopyStatus::module);
+    if (holder.node != node && !holder.is_guest() && health.up && copy != health.copies.end())
+      others.push_back({holder.node, &*copy, tells_of_full_disk(health.trouble)});
+  }
+  return spared_past(FailureDomains(view.specs()), view.progress().saved, {node, &own}, others) >= own.gap_to;
 }
 
 Restoration renumbered(Restoration order, std::span<const NodeSpec> from, std::span<const NodeSpec> to) {
@@ -70,8 +83,11 @@ std::optional<Restorer::Loss> Restorer::find_loss(const ClusterView& view, Modul
     loss.certain &= copy != copies.end();
     if (copy == copies.end()) continue;
     const bool reaches = copy->base <= saved && copy->held >= saved;
-    if (copy->unread || (reaches && copy->gap_from >= copy->gap_to && copy->lists_lacking == 0))
-      return std::nullopt;
+    const auto has_past = [&] {
+      return copy->gap_from >= copy->gap_to ||
+             (!holder.is_guest() && is_spared_its_gap(view, holder.node, *copy));
+    };
+    if (copy->unread || (reaches && copy->lists_lacking == 0 && has_past())) return std::nullopt;
     has_state |= reaches;
     with_a_past += copy->gap_to > view.setup().options.first_tick ? 1 : 0;
     if (reaches) loss.headway += copy->gap_from - copy->lists_lacking;
