@@ -16,6 +16,9 @@ All six holders were full after 33 s, and both empty spares a second later, sinc
 My first version only paused the copying. A gap was everything from the first missing chunk to the newest, so a second pair of substitutes could not count on what the first had written, and a resume
 forgot it all. Skipping, and then checking the rest, mends both. The repair of stored runs would have filled the spares after the end, so it has the same rule.
 
+On real nodes with two holders of 20 MB, the substitutes ended with 9 of 11 chunks each, and the full disks with the other two. The first such run showed a fault that the simulation had not:
+the command took the lasting gap for a loss, recomputed the module onto a spare, and filled that. It now goes by the same rule as the leader.
+
 ## The archive
 
 **How a node knows what has moved.** A stub in place of each file would let every scan stay local. But writing a stub needs room on a disk that is full, which is just when the archive must help, and stubs die with their
@@ -36,6 +39,9 @@ A wrong guess: I expected no chunk ever to return to a node. After `verify`, a h
 - A holder that restarts, or a substitute, has its twin read each old chunk in the archive before it does without. That finds damage, but takes as long as reading the module's past. Saving does not wait for it.
 - Snapshots stay on the nodes if the archive is not replicated, and those of modules that learn always do: a tail may need their pages.
 - If all disks are set back to a backup without a founding, the archive has chunks of the lost future under the same generation. A local `resume` refuses. On a cluster the nodes keep their own chunks, which differ, and `verify` says so, but a node that has none may serve the archive's.
+- While substitutes skip a past, a module's third disk writes each new chunk too, since it goes by the keepers' gaps. A report needs to say how far a holder has written.
+- A disk needs room for its module log twice, or it never recovers from a failed write: with 11 MB of log on disks of 20 MB, the chunks left once the archive was back, and nothing was lost, but saving did not go on.
+- A late run's module log grows by up to 32,768 ticks, which no forecast counts.
 - The input log stays on its members: 15 kB a second for a silent sensor, and 170 kB for the rover's.
 
 ## Next
