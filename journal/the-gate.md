@@ -40,7 +40,7 @@ All the other tests that 0.4.0 added passed 50 of 50, on 32 cores at loads of 30
 |---|---|---|
 | `test_a_write_to_a_local_disk_that_hangs_is_named` | [a reader's write was not watched](bugs/new-a-readers-write-hangs-unnamed.md) | 50 of 50 |
 | `test_a_hung_read_of_an_earlier_run…` | [a survey never asked a node again](bugs/new-a-survey-waits-for-a-hung-disk-beside-two-sound-ones.md) | 50 of 50 |
-| `test_a_chunk_that_is_damaged_in_every_copy…` | [a recomputing that was called off](bugs/new-a-recomputing-that-ends-early-says-nothing.md) | see there |
+| `test_a_chunk_that_is_damaged_in_every_copy…` | [a recomputing that was called off](bugs/new-a-recomputing-that-ends-early-says-nothing.md) | its planted twin, 50 of 50 |
 | `test_snapshots_that_wait_for_the_disk…` | [malloc's arenas](bugs/22.1-freed-snapshots.md), mended before | 16 of 16 |
 | `test_reading_five_inputs…`, `test_steps_at_the_same_time…` | [reading ahead](bugs/22.1-five-inputs.md), and the test's own race, both mended before | 16 of 16 |
 | `slow_first_answer_freezes_the_clock` | [a first try at a steady clock](bugs/17.4-the-clock-goes-back.md), which was dropped with that script | `SteadyClock.ASlowFirstAnswerPutsItLittleAhead` |

@@ -2,6 +2,7 @@
 
 import ctypes
 import shutil
+import signal
 
 import myelin
 import pytest
@@ -119,6 +120,23 @@ def test_a_local_run_is_recomputed_and_extended(cli):
     assert cli("digest", "run", "--to", 5000).stdout == digest
     cli("verify", "run", "--rebuild")
     assert_as_if_nothing_was_lost(cli)
+
+
+def test_a_recomputing_says_what_it_did_if_its_first_chunk_was_all_that_was_lacking(cli):
+    def copies():
+        return list(cli.folder.glob("run/nodes/*/*/record/0/0000/00000000"))
+
+    cli("run", cli.write(ring(2, 1500)), "--out", "run", "--ticks", 60_000, *QUICK)
+    digest = cli.digest("run")
+    for chunk in copies():
+        chunk.unlink()
+    command = cli.start("resume", "run")
+    wait_until(copies, "the chunk is stored")
+    command.signal(signal.SIGSTOP)
+    wait_until(lambda: len(copies()) >= 2, "the holders have it")
+    command.signal(signal.SIGCONT)
+    assert "recomputed module m0" in command.wait()
+    assert cli.digest("run") == digest
 
 
 def change_seed(setup, old, new):
