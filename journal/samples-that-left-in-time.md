@@ -20,15 +20,27 @@ Each row is `--mode noise --seeds 0..7`, 41,000 samples, with that mode's own pa
 | 0 | 6% | 0.72% |
 | 7% | 6% | **0.82%**; the real run had 0.98% |
 
-So the sender's machine explains nearly all. A sample has 3.9 ms to spare, and 6% × e^(−3.9/2) is 0.85%. Its three copies wait in one tunnel, while the rover's two threads let it leave on time, which is why few were late in leaving.
-This is a model that fits, with a guessed length of stalls, and no measurement of the tunnel. So members now count the late samples that they had in time. If `late_samples.at_a_member_in_time` is small beside `held_up` in a real run, that settles it.
+The sender's machine fits that run. A sample has 3.9 ms to spare, and 6% × e^(−3.9/2) is 0.85%. Its three copies wait in one tunnel, while the rover's two threads let it leave on time, which is why few were late in leaving.
+But the length of the stalls is a guess. So members were made to count the late samples that they had in time.
 
-## Not built
+## What the count showed
 
-| option | why not |
+**The guess that the sender explains nearly all was wrong** in the first run at full size that had the count. On 36 overloaded machines, 2,947 of 60,000 samples were refused, and all but 6 had left in time.
+The two followers had had them in time 3,296 times between them. One node led for the whole minute, though its machine was bad in 76% of it, and the refused samples took 7.8 ms at the median to reach it.
+
+Its network did not stall, but lagged, which the model lacked. A stall is noticed, and the grace waits it out. A lag holds up the witnesses' word as long as the samples, while messages keep coming. And the leader woke promptly, so it never handed over.
+
+| option | |
 |---|---|
+| **A follower that has had 8 samples refused in 4 s, for which it could vouch, asks for the lead** | Chosen. The evidence is exact, the message existed, and a leader hands over at most once in 5 s |
+| A grace as long as the lag | A seal 8 ms later leaves the modules none of their lead |
 | Judge a sample by when it left | The deadline is the model's, and a sender's word would replace a fact |
-| A longer grace, or witnesses that vouch by their estimate of the clock | They could win at most the rows with a sound sender: 0.02% in the real run's weather, and only with all three members bad does that pass 0.2% |
-| Sending each sample again | The second copy waits behind the first |
+| Send each sample again | The second copy waits behind the first |
 
-What helps is a robot's machine with under about 1.5% of its time stolen, or a deadline of 8 ms.
+`--mode noise` now ends some seeds with 2 s in which the leader gets everything 5 to 9 ms late. Over seeds 0 to 19 that cost 13,914 of 13,984 samples before, and 132 of 15,904 after: about 17 until the hand-over.
+
+## Open
+
+- It has not run on separate machines. There, see whether `late_samples.at_a_member_in_time` falls, and whether the hand-overs make ticks late.
+- With all three members bad the lead only goes round. The controller knows of good machines, and could move a seat.
+- Nothing helps a sender whose own tunnel stands still, other than a longer deadline. By the model it needs under 1.5% of its time stolen.

@@ -23,7 +23,7 @@ void LateSamples::describe(nlohmann::ordered_json& report) const {
   if (leaving_.count() == 0) return;
   report["late_samples"] = {{"sent_late", sent_late_}, {"held_up", leaving_.count() - sent_late_}};
   std::uint64_t in_time = 0;
-  for (const auto& [member, samples] : refused_in_time_) in_time += samples;
+  for (const auto& [member, samples] : refused_in_time_) in_time = std::max(in_time, samples);
   if (in_time > 0) report["late_samples"]["at_a_member_in_time"] = in_time;
   report["late_leaving_ms"] = leaving_.summary();
   report["late_transit_ms"] = transit_.summary();

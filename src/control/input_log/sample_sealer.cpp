@@ -36,6 +36,9 @@ constexpr Tick kMaxGrace = 3;
 constexpr Tick kMaxWitnessedTicks = 64;
 // Longer than a take-over from one lost leader, who would be waited for in vain.
 constexpr Tick kOutageTicks = 24;
+// One sample in 500.
+constexpr std::size_t kTellingRefusals = 8;
+constexpr Nanos kTimeForRefusals = 4 * kSecond;
 // After the last deadline. Once the run is over, no sample gets a marker.
 constexpr Tick kWaitForLastSample = 250;
 
@@ -252,6 +255,23 @@ void SampleSealer::refuse(const Waiter& waiter, Tick tick, std::string error) {
       {tick, AnswerOutcome::kError, waiter.fingerprint, std::move(error)});
 }
 
+// A leader whose machine takes packets in late misses the samples and the witnesses' word alike, yet it never
+// falls silent. Waiting longer for them would make ticks late, so a member that has them in time asks to
+// lead.
+void SampleSealer::note_refusal(const Pending& pending) {
+  ++refused_in_time_;
+  const NodeId leader = log_.leader();
+  if (!pending.certain || pending.offer.sample.tick + kMaxWitnessedTicks < current_tick() ||
+      leader == kNoNode || leader == context_.self)
+    return;
+  if (std::exchange(refused_by_, leader) != leader) refused_at_.clear();
+  std::erase_if(refused_at_, [&](Nanos time) { return time + kTimeForRefusals < context_.now; });
+  refused_at_.push_back(context_.now);
+  if (refused_at_.size() < kTellingRefusals) return;
+  refused_at_.clear();
+  context_.send(leader, msg::HandOver{leader});
+}
+
 void SampleSealer::resolve() {
   resolved_at_entry_ = ledger_.progress().entries;
   resolved_at_search_ = search_.revision();
@@ -268,7 +288,8 @@ void SampleSealer::resolve() {
       if (answer) answers_[waiter.peer].answers.push_back(std::move(*answer));
       return answer.has_value();
     });
-    if (is_late && pending.on_time.value_or(false) && pending.offer.kind == Kind::kSample) ++refused_in_time_;
+    if (is_late && pending.on_time.value_or(false) && pending.offer.kind == Kind::kSample)
+      note_refusal(pending);
     if (pending.waiters.empty() || over) {
       held_values_ -= pending.offer.sample.values.size();
       search_.drop({sensor_, key});

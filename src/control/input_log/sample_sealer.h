@@ -80,6 +80,7 @@ class SampleSealer {
   void judge_as_timekeeper();
   void watch_gaps();
   void refuse(const Waiter& waiter, Tick tick, std::string error);
+  void note_refusal(const Pending& pending);
   void resolve();
   Tick overdue_in(Tick tick) const;
   Tick overdue() const { return overdue_in(current_tick()); }
@@ -123,6 +124,8 @@ class SampleSealer {
   std::int64_t resolved_at_search_ = 0;
   bool offered_ = false;
   std::uint64_t refused_in_time_ = 0;
+  NodeId refused_by_ = kNoNode;
+  std::vector<Nanos> refused_at_;  // lately, of those that this member could vouch for
   Nanos offered_at_ = 0;
   std::uint64_t leadership_ = 0;
   Tick proposed_ = 0;                              // under that leadership

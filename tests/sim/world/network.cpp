@@ -10,6 +10,11 @@ bool Network::reaches(const Machine& from, const Machine& to) const {
   return to.powered() && !cuts_.contains({from.id(), to.id()});
 }
 
+Nanos Network::lag_into(Connection& connection, const Machine& from) const {
+  const auto found = wires.lag_into.find(connection.other(connection.end_at(from)).machine->id());
+  return found == wires.lag_into.end() ? 0 : found->second;
+}
+
 Network::Route Network::route(const Machine& from, Peer to, Channel channel) const {
   return {from.id(), to, from.id() < nodes_ && !is_client(to) ? channel : Channel::kUrgent};
 }
@@ -42,7 +47,8 @@ void Network::send(Machine& from, Peer to, std::optional<Channel> channel, Bytes
   Random& random = timeline_.random();
   if (random.chance(wires.reset_chance)) return sever(*connection, wires.delay);
 
-  Nanos arrival = timeline_.now() + wires.delay + random.between(0, wires.jitter);
+  Nanos arrival =
+      timeline_.now() + wires.delay + random.between(0, wires.jitter) + lag_into(*connection, from);
   if (from.id() < nodes_ && !is_client(to)) {
     if (on_send) on_send(from.id(), to, message);
     if (random.chance(wires.loss_chance)) return;
@@ -67,7 +73,8 @@ void Network::send_ahead(Machine& from, Peer to, ByteView message) {
   Connection& connection = *found->second;
   if (connection.end_at(from).life != from.life() || !takes_datagram(connection, from, message.size()))
     return;
-  const Nanos arrival = timeline_.now() + wires.delay + timeline_.random().between(0, wires.jitter);
+  const Nanos arrival = timeline_.now() + wires.delay + timeline_.random().between(0, wires.jitter) +
+                        lag_into(connection, from);
   send_datagram(connection, from, arrival, Bytes(message.begin(), message.end()));
 }
 

@@ -20,6 +20,7 @@ struct Wires {
   Nanos timeout = 2 * kSecond;       // after which a connection that makes no progress breaks
   Nanos redial = 10 * kMillisecond;  // for so long after a break, messages are dropped
   std::size_t buffer = 64 << 10;     // the unread bytes that a connection takes before there is a backlog
+  std::map<std::uint32_t, Nanos> lag_into{};  // by machine: all that it gets takes so much longer
   double datagram_loss_chance = 0;
   double datagram_late_chance = 0;    // that one takes up to `stall` longer, and is overtaken
   std::size_t datagram_bytes = 1400;  // a larger one goes over the urgent connection
@@ -83,6 +84,7 @@ class Network {
   void refuse(Connection& connection, const Machine& reader, const DecodeError& error);
   void close_all(const Machine& machine, bool tell_peers);
 
+  Nanos lag_into(Connection& connection, const Machine& from) const;
   Route route(const Machine& from, Peer to, Channel channel) const;
   Connection* connect(Machine& from, Peer to, Channel channel);
   bool reaches(const Machine& from, const Machine& to) const;

@@ -181,6 +181,27 @@ TEST_F(SampleSealerTest, AFollowerCountsTheLateSamplesThatItHadInTime) {
   EXPECT_EQ(sealer.refused_in_time(), 1);
 }
 
+TEST_F(SampleSealerTest, AFollowerAsksForTheLeadOnlyIfItsWordGoesUnheededOften) {
+  log.reign = 0;
+  const auto pleas_after_refusals = [&](Tick gap) {
+    sent.clear();
+    for (int refusal = 0; refusal < 8; ++refusal) {
+      context.clock.observe({1, context.run_time()}, context.now, context.now);
+      const Tick tick = (context.run_time() - context.progress.origin) / kTickLength;
+      offer(tick);
+      wait(10);
+      log.proposals = {entry::Seal{0, sealed(), tick + 1, {}, {{tick, {1, 2}}}}};
+      commit();
+      wait(gap);
+    }
+    return std::ranges::count_if(
+        sent, [](const auto& each) { return std::holds_alternative<msg::HandOver>(each.second); });
+  };
+  EXPECT_EQ(pleas_after_refusals(1000), 0);
+  EXPECT_EQ(pleas_after_refusals(1), 1);
+  EXPECT_EQ(sealer.refused_in_time(), 16);
+}
+
 TEST_F(SampleSealerTest, AMarkerSaysWhenItsSampleLeftAndArrived) {
   wait(20);
   msg::Offers offers{.offers = {{.sample = {4, {1, 2}}, .departure = SampleDeparture{15'000, 700}}}};
