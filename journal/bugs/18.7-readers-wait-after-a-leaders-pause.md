@@ -9,6 +9,7 @@
 ## The seeds of `--mode series` (open)
 
 About one fresh seed in eight saved nothing for too long, or waited too long for two copies. All that were reported, 7300010 to 7300019 and those from 880030000 on, are in ranges whose models learn, mostly in pages of 4 to 128 bytes.
+Seeds 16000 to 16011, whose models do not, all passed.
 
 | seed | what its log shows |
 |---|---|

@@ -57,6 +57,7 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
                  .random_moves = options.random_moves};
   run.archive = options.archive;
   run.archive_replicated = options.archive_replicated;
+  run.arms = options.arms;
   const SensorMode live = run.lockstep ? SensorMode::kLockstep : SensorMode::kLive;
   run.sensor_modes.assign(model.sensors.size(), replay ? SensorMode::kReplay : live);
   for (const Sensor& sensor : model.sensors) {

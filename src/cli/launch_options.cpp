@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "base/errors.h"
+#include "cli/arms_option.h"
 #include "cli/number_option.h"
 #include "launch/reserved_port.h"
 #include "launch/survey.h"
@@ -148,6 +149,7 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
       ->type_name("TICK")
       ->delimiter(',')
       ->allow_extra_args(false);
+  add_arms_option(command, options.arms);
   command.add_flag("--rover", options.rover, "Connect the rover to sensor `range` and actuator `wheels`");
   command.add_flag("--view", options.view, "Show the run in the browser, at an address that is printed");
   add_number(command, "--first-tick", options.first_tick, Tick{0}, kMaxTick,

@@ -48,7 +48,8 @@ struct LaunchOptions {
   bool no_default_snapshots = false;
   std::string archive;  // an absolute path, or empty
   bool archive_replicated = false;
-  bool stay = false;   // modules move only for failures
+  bool stay = false;  // modules move only for failures
+  Arms arms;
   bool rover = false;  // keeps `myelin rover RUN` running beside the nodes
   std::vector<Tick> snapshots;
   bool view = false;                 // serves the view for as long as the command runs

@@ -38,6 +38,7 @@ class BlockSaving {
     save_.lateness_us = std::move(tally_.lateness_us);
     save_.finished = tally_.finished;
     save_.computed_once = tally_.computed_once;
+    save_.finishes = {sampled_finishes(tally_)};
     if (!run_.options.paced) return std::move(save_);
     std::vector<Timing> timings = unpack_timings(tally_.timings);
     for (const Timing& timing : timings) check_timing(run_, timing, save_.from, save_.to);
@@ -164,6 +165,7 @@ Entry next_save(const RunContext& context, const Progress& progress, const Failu
     all.lateness_us.insert(all.lateness_us.end(), block->lateness_us.begin(), block->lateness_us.end());
     append(all.packed_overruns, block->packed_overruns);
     append(all.critical_path, block->critical_path);
+    all.finishes.push_back(block->finishes.front());
     all.blames.insert(all.blames.end(), block->blames.begin(), block->blames.end());
     all.loops.insert(all.loops.end(), block->loops.begin(), block->loops.end());
     if (all.packed_overruns.size() > kMostOverrunBytes) break;

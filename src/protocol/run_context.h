@@ -43,7 +43,6 @@ class RunContext {
     RunClock clock;
     Nanos led_since = kNever;
     Usage sent;
-    std::uint64_t refused_in_time = 0;  // as in NodeUsage
     std::string failure;
     Tick failing = kMaxTick;
     Nanos restoring_at = INT64_MIN;

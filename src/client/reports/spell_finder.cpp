@@ -36,14 +36,8 @@ std::vector<PathStage> SpellFinder::add(const Entry& entry) {
     }
   }
   if (const auto* note = std::get_if<entry::Note>(&entry);
-      note != nullptr && note->standing && note->standing->failed && !note->standing->slow) {
-    for (Pending& pending : pending_) {
-      const auto is_of_node = [&](const auto& share) {
-        return share.first.first == note->standing->node || share.second.twin == note->standing->node;
-      };
-      pending.beside_failure |= std::ranges::any_of(pending.path, is_of_node);
-    }
-  }
+      note != nullptr && note->standing && note->standing->failed && !note->standing->slow)
+    failed_at_[note->standing->node] = note->saved;
   const auto* save = std::get_if<entry::Save>(&entry);
   if (save == nullptr) return {};
   add_late_ticks(*save);
@@ -96,7 +90,7 @@ std::optional<Service> SpellFinder::service(NodeId node, const Spell& spell) con
 void SpellFinder::judge_first() {
   using Kind = OverrunCause::Kind;
   using Reason = Spell::Reason;
-  auto [spell, blames, path, beside_failure] = std::move(pending_.front());
+  auto [spell, blames, path] = std::move(pending_.front());
   pending_.pop_front();
   const OverrunCause cause = blames.empty() ? OverrunCause{} : *heaviest(blames);
   std::map<NodeId, std::int64_t> by_node;
@@ -112,9 +106,18 @@ void SpellFinder::judge_first() {
     spell.twin = share.twin;
   }
 
-  if (beside_failure || cause.kind == Kind::kGap) {
+  // A thread that loses its core between two tasks leaves a gap too.
+  const bool by_failure = std::ranges::any_of(failed_at_, [&, judged = spell](const auto& failure) {
+    const auto& [node, tick] = failure;
+    return tick >= judged.from - kTicksUntilJudged && tick <= judged.to + kTicksUntilJudged &&
+           (cause.kind == Kind::kGap || node == judged.node || node == judged.twin);
+  });
+  const auto is_bad = [&, judged = spell](NodeId node) {
+    return service(node, judged).value_or(Service{}).is_bad();
+  };
+  if (by_failure) {
     spell.reason = Reason::kFault;
-  } else if (cause.kind == Kind::kStall || service(spell.node, spell).value_or(Service{}).is_bad()) {
+  } else if (cause.kind == Kind::kStall || std::ranges::any_of(std::array{spell.node, spell.twin}, is_bad)) {
     spell.reason = Reason::kSlowerMachine;
   } else if (cause.kind != Kind::kUnknown) {
     spell.reason = cause.kind == Kind::kCompute ? Reason::kMoreWork : Reason::kWaiting;

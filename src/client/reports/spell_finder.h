@@ -51,7 +51,6 @@ class SpellFinder {
     Spell spell;
     std::map<OverrunCause, std::int64_t> blames;
     std::map<std::pair<NodeId, ModuleId>, Share> path;
-    bool beside_failure = false;
   };
 
   void add_late_ticks(const entry::Save& save);
@@ -66,6 +65,7 @@ class SpellFinder {
   MachineHistory machines_{setup_};
   Placement placement_;
   std::deque<Pending> pending_;
+  std::map<NodeId, Tick> failed_at_;  // the saved mark when each last did
 };
 
 }  // namespace myelin

@@ -61,6 +61,11 @@ void add_module(const RunOptions& options, ModuleId module, std::span<const Bloc
     tally.lateness_us[index] = std::max(tally.lateness_us[index], lateness_us);
     latest_us = std::max(latest_us, lateness_us);
   }
+  const auto sampled = static_cast<std::size_t>(sampled_tick(any.from, any.to) - any.from);
+  const std::int64_t finish_us =
+      options.paced ? first_to_finish(copies, sampled)->lateness_us[sampled] : finished / kMicrosecond;
+  if (options.paced ? finish_us != kUntimed : finished != 0)
+    tally.finishes.push_back(static_cast<std::uint32_t>(finish_us));
   if (latest_us > notable_lateness_us(options)) pack_timing(first_timing(module, copies), tally.timings);
 }
 
@@ -71,12 +76,24 @@ void add_tally(const BlockTally& more, BlockTally& tally) {
   tally.lateness_us.resize(more.lateness_us.size(), kUntimed);
   std::ranges::transform(tally.lateness_us, more.lateness_us, tally.lateness_us.begin(), std::ranges::max);
   append(tally.timings, more.timings);
+  tally.finishes.insert(tally.finishes.end(), more.finishes.begin(), more.finishes.end());
 }
 
 Arrivals arrivals_of(std::vector<std::int64_t> before_us) {
   if (before_us.empty()) return {-1, -1, -1};
   std::ranges::sort(before_us);
   return {before_us[before_us.size() / 2], before_us[before_us.size() / 10], before_us.front()};
+}
+
+Arrivals sampled_finishes(const BlockTally& tally) {
+  const auto after_first = [&](std::uint32_t us) {
+    return static_cast<std::int32_t>(us - tally.finishes.front());
+  };
+  const auto last = std::ranges::max_element(tally.finishes, {}, after_first);
+  std::vector<std::int64_t> before_us;
+  before_us.reserve(tally.finishes.size());
+  for (const std::uint32_t us : tally.finishes) before_us.push_back(*last - us);
+  return arrivals_of(std::move(before_us));
 }
 
 }  // namespace myelin

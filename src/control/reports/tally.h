@@ -18,5 +18,7 @@ void add_tally(const BlockTally& more, BlockTally& tally);
 
 // Of things that were done so long before a moment. All are -1 if there are none.
 Arrivals arrivals_of(std::vector<std::int64_t> before_us);
+// How long before the last module the others finished the sampled tick, or in an unpaced run the block.
+Arrivals sampled_finishes(const BlockTally& tally);
 
 }  // namespace myelin

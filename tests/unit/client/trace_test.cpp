@@ -68,6 +68,7 @@ class TraceTest : public ::testing::Test {
         save.usage = usages;
       }
       add_causes(save);
+      if (from == failure_at) spells.add(entry::Note{.saved = from, .standing = NodeStanding{2, 1, true}});
       const Entry entry = decode_entry(encode_entry(save));
       spells.add(entry);
       machines.add(entry);
@@ -86,7 +87,7 @@ class TraceTest : public ::testing::Test {
   void add_causes(entry::Save& save) const {
     const auto late = std::ranges::count_if(save.lateness_us, [](std::int64_t us) { return us > 0; });
     if (late == 0) return;
-    save.blames = {{{OverrunCause::Kind::kCompute, 0, 1}, static_cast<std::uint32_t>(late)}};
+    save.blames = {{{cause, 0, 1}, static_cast<std::uint32_t>(late)}};
     pack_timing({0, save.from, {{1000}}}, save.critical_path);
     for (Tick tick = save.from + 1; tick < save.to; ++tick)
       pack_timing({0, tick, {{1000, path_node, 0, 750, 0}}}, save.critical_path);
@@ -96,6 +97,8 @@ class TraceTest : public ::testing::Test {
   std::function<std::int64_t(Tick)> lateness_us = [](Tick) { return -8000; };
   std::function<bool(NodeId, Tick)> is_bad = [](NodeId, Tick) { return false; };
   NodeId path_node = 1;
+  OverrunCause::Kind cause = OverrunCause::Kind::kCompute;
+  Tick failure_at = -1;  // of node 2
   bool shares_cores = false;
 };
 
@@ -121,6 +124,15 @@ TEST_F(TraceTest, ASpellIsJudgedByWhatItsMachineLostInThatSecond) {
                                                   {"good_idle_nodes", 1}}));
   EXPECT_EQ(report["machines"][0]["nodes"][0], setup.nodes[1].name);
   EXPECT_EQ(report["machines"][0]["bad_percent"], 11.11);
+}
+
+TEST_F(TraceTest, AGapInTheComputingIsAFaultOnlyBesideAFailure) {
+  lateness_us = [](Tick tick) { return tick / 100 == 7 || tick / 100 == 70 ? 1 : -8000; };
+  cause = OverrunCause::Kind::kGap;
+  failure_at = 640;
+  const Figures report = play(8000);
+  EXPECT_EQ(report["late_because"]["fault"], 100);
+  EXPECT_EQ(report["late_because"]["waiting"], 100);
 }
 
 TEST_F(TraceTest, APathThatMakesNoSenseCostsOnlyThePath) {

@@ -119,6 +119,20 @@ TEST_F(OverrunTracerTest, TheCriticalPathOfASpellReachesBackToAStallInTheBlockBe
   EXPECT_GE(path.back().from, 2 * kBlockTicks);
 }
 
+TEST(Tally, SaysHowLongBeforeTheLastModuleTheOthersFinished) {
+  const RunOptions options;
+  std::array<BlockTally, 2> tallies;
+  for (ModuleId module = 0; module < 20; ++module) {
+    const BlockSummary first{.to = kBlockTicks,
+                             .lateness_us = MostlyNarrow(kBlockTicks, 100LL * module - 500)};
+    const BlockSummary twin{.to = kBlockTicks, .lateness_us = MostlyNarrow(kBlockTicks, 9000)};
+    add_module(options, module, std::array{&twin, &first}, tallies[module % 2]);
+  }
+  add_tally(tallies[0], tallies[1]);
+  const Arrivals before = sampled_finishes(tallies[1]);
+  EXPECT_EQ(std::tuple(before.half_us, before.most_us, before.last_us), std::tuple(1000, 200, 0));
+}
+
 TEST_F(OverrunTracerTest, NobodyIsBlamedForLosingPartOfTheLead) {
   stall = during(0, 100, 101, 7000, 0);
   play();
