@@ -43,8 +43,10 @@ std::map<std::string, Admission> admissions(const std::vector<Disk>& disks,
   };
   if (!newest.had_a_leader() && std::ranges::any_of(disks, unmarked)) return {};
   // Members that have the run open store their commit marks themselves, once they have a leader.
+  // One whose log is only a copy has no vote for that.
   const bool may_elect = std::ranges::count_if(disks, [&](const Disk& disk) {
-                           return disk.open && std::ranges::count(quorum.members, disk.machine.name) > 0;
+                           return disk.open && disk.inventory.replica.intact() &&
+                                  std::ranges::count(quorum.members, disk.machine.name) > 0;
                          }) >= 2;
   std::map<std::string, Admission> found;
   for (const auto& [machine, writable, open, inventory, draining] : disks) {
