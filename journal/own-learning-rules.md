@@ -1,0 +1,47 @@
+# Own learning rules
+
+## The problem
+
+Only four rules were built in. Triplet STDP sent from Python acted 140 ms late and kept pace with 10,000 synapses. At 100,000, 7% of ticks were late.
+The goals were Brian2's weights, an event at most three times a built-in rule's and a quarter of Brian2 standalone's, and ten million synapses in real time.
+
+## Options
+
+Only the chosen one of each row was built. The others were judged on paper.
+
+| Question | Chosen | Others, and why not |
+|---|---|---|
+| when `on_post` runs | at the row's next visit, from a ring of the targets' spikes | at once, through an index by target: 8 bytes more a synapse, a miss in main memory for each event, and one more barrier in every step |
+| where variables lie | with the source or the target, if they follow from it alone | all with the synapse, as in Brian2: 40 bytes for the triplet rule in place of 8. By source and delay: checkpoints of 100 MB on the tick path |
+| time between spikes | tables of the exact solution, by age | an `exp` for each variable and event. Stepping all targets' traces in every step costs as much as the cells do |
+| the interface to the engine | a second kind of projection | a fifth `PlasticityRule`, which gets one subrow at a time with whole-number weights. Sparse rows would leave the interpreter's vectors empty |
+| weights | doubles, summed in the bands of set weights | whole numbers of `w_max`, which need a bound and a sign that Brian2's rules do not declare |
+| a pair in one step | `on_pre` first, as in Brian2 | the built-in rules' order, with which no Brian2 script would give its weights |
+| a modulator in an equation | one integral for each channel and rate | replaying each of its spikes for each synapse, and they may come in every step |
+
+A source's variable that does not begin at rest has decayed for longer when a spike gets to the rows with longer delays. So with several delays it is kept by each synapse.
+
+## Speed
+
+`engine_bench` on `region --plastic --neurons 50000`, on one thread of an Ice Lake with a load of 35 to 75 on 32 virtual cores. One binary's times varied by half, so these are single runs, and only leads.
+They are ns for each event of the whole model, static ones included.
+
+| | `additive` | `own-additive` | `own-triplet` | `dopamine` | `own-dopamine` |
+|---|---|---|---|---|---|
+| strips of 50,000, with one ring of spikes | 8.0 | 21 | 26 | 9.9 | 36 |
+| strips of 12,500, a ring for each, fetched in order first | 9.2 | 22 | 36 | 11.6 | 48 |
+| and no store's address follows from a gathered value | 7.0, 8.7 | 12, 19 | 25, 26 | | 33 |
+
+- The interpreter is a tenth of the time. The rest gathers records and spikes, and adds to the sums.
+- Narrow strips halved the share of the adds, from 22% to 11%, but the whole got no faster. That step had also dropped the prefetches, and the loops that pick the lanes with a missed spike then took one miss after another.
+  Their stores' addresses followed from the loads. It looks as if this processor lets no load pass such a store. Gathering first, and picking in vectors, mended it, and finding eight addresses at a time took the adds to 5%.
+- A wrong guess: that a loop without branches overlaps its misses.
+
+With 20,000 neurons, `benchmarks/compare_speed.py --rule own-triplet` gave 1.88 s for a simulated second (1.67 to 2.17), and Brian2 standalone 49 s with event-driven traces in single precision.
+With one trace for each neuron, which leaves out the delays, Brian2's additive rule took 6.2 s. That was on the same busy machine.
+
+## What comes next
+
+1. The triplet rule's target has 24 bytes, of which `on_pre` reads 16. Keeping the rest apart, and reading a spike's values in the pass that reads its link, should save a fifth.
+2. `on_pre` cannot have local names, as Brian2's may. Only `w` can be read or set. PyNN takes no own rule.
+3. Targets' variables are brought up to date by one thread, though the strips are independent.
