@@ -34,6 +34,12 @@ needs no agreement: a node lets go only on the word of a higher one, so the high
 
 A wrong guess: I expected no chunk ever to return to a node. After `verify`, a holder asks for what it lacks, and the other gives its newest chunk from memory without looking at the archive. It is let go again within a second.
 
+**Ten times the disks.** `benchmarks/small_disks.py --megabytes 96 --ticks 500000` ran four modules of 200,000 Poisson sources at 4.2 Hz, a tenth of `lab`'s spikes, paced, with a replicated archive, on a machine under a load of 40 to 65 on 32 cores.
+The two copies were 10.3 times the four disks, none was ever over half full, no tick took over 346 ms to become readable, and `verify` passed. The load made 23% of the ticks late.
+
+Four attempts before it failed, and in none had the archive fallen behind. `lab` itself with 5,000 neurons a module ran at 0.4 times real time on the four cores at hand. With 1,000, unpaced, a module log filled disks of 16 MB.
+So it did twice with 40 modules of sources, on 64 and 24 MB, when a node's core was taken from it and the run fell late. So the goal is not shown for `lab` itself.
+
 ## Open
 
 - A holder that restarts, or a substitute, has its twin read each old chunk in the archive before it does without. That finds damage, but takes as long as reading the module's past. Saving does not wait for it.

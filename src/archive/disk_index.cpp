@@ -55,12 +55,12 @@ void DiskIndex::look(RunId run, std::function<void(const Inventory&)> then) {
                        // It shows nothing of what the disk has, so it must not stand until the next patrol.
                        settling_.try_emplace(run, context_.now + kListGap);
                      }
-                     inventory.archive ? look_up_archived(std::move(inventory), finish) : finish(inventory);
+                     inventory.archive ? look_up_archived(inventory, finish) : finish(inventory);
                    });
 }
 
 // After the disk, so that a file which moves meanwhile is seen at least once.
-void DiskIndex::look_up_archived(Inventory inventory, std::function<void(Inventory)> then) {
+void DiskIndex::look_up_archived(const Inventory& inventory, std::function<void(Inventory)> then) {
   std::vector<ModuleId> modules;
   for (const Holding& holding : inventory.holdings) {
     if (holding.stream != kLogStream) modules.push_back(holding.stream);

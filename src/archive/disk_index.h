@@ -47,7 +47,7 @@ class DiskIndex {
   };
 
   bool is_held_live() const { return context_.open.live && runs_.contains(context_.open.run); }
-  void look_up_archived(Inventory inventory, std::function<void(Inventory)> then);
+  void look_up_archived(const Inventory& inventory, std::function<void(Inventory)> then);
   void note(RunId run, const std::vector<RepairUnit>& asked, const Inventory& inventory);
   void sweep(RunId run);
   void fail_to_erase(RunId run, const std::string& error);

@@ -64,7 +64,7 @@ Archived look_up(ArchiveFolder& archive, const std::vector<OfflineDisk>& disks, 
   const auto list = [&](const IsSuspect& suspect) {
     return list_archived(archive, {modules.begin(), modules.end()}, suspect);
   };
-  const Archived found =
+  Archived found =
       list([&](const RepairUnit& unit) { return read_chunks || unit.kind != RepairUnit::Kind::kChunk; });
   for (const RepairUnit& unit : found.damaged) {
     for (const OfflineDisk& disk : disks) {

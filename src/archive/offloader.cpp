@@ -33,7 +33,8 @@ void Offloader::attend(const ArchivePlace& place, Keepers keepers) {
   Run& run = runs_[place.run];
   run.place = place;
   run.wanted = true;
-  if (std::exchange(run.keepers, keepers) != keepers) {
+  if (run.keepers != keepers) {
+    run.keepers = std::move(keepers);
     for (auto& [unit, file] : run.files) file = {.suspect = file.suspect, .error = file.error};
   }
   context_.wake = context_.now;

@@ -185,8 +185,8 @@ void RecordServer::answer_from_archive(Peer peer, msg::Items none, Bytes own_cop
       [this, peer, none, own_copy = std::move(own_copy), expected](Bytes message, const std::string& error) {
         msg::Items answer = none;
         if (answer.error.empty()) answer.error = error;
-        conclude(peer, std::move(answer), message.empty() ? own_copy : std::move(message),
-                 expected && error.empty());
+        if (message.empty()) message = own_copy;
+        conclude(peer, std::move(answer), std::move(message), expected && error.empty());
       });
 }
 
