@@ -167,10 +167,7 @@ class NodeActor final : public Node {
   PeerRegister peers_{
       host_,
       identity_,
-      {.added =
-           [this](const NodeSpec& node) {
-             archive_.add_peer({node.name, node.machine, node.zone});
-           },
+      {.added = [this](const NodeSpec& node) { archive_.add_peer({node.name, node.machine, node.zone}); },
        .retired = [this](const std::string& name, bool retired) { archive_.set_retired(name, retired); }}};
   CurrentRun current_{host_, identity_, peers_, stored_};
   archive::Service archive_{host_,

@@ -102,6 +102,7 @@ class Relief {
   void find_usual_loss(const std::vector<NodeId>& busy) {
     if (busy.size() < 4) return;
     std::vector<double> losses;
+    losses.reserve(busy.size());
     for (const NodeId node : busy) losses.push_back(gauge_[node].lost.sure());
     std::ranges::sort(losses);
     usual_loss_ = losses[losses.size() / 4];

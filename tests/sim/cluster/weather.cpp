@@ -10,6 +10,9 @@ namespace myelin::sim {
 namespace {
 
 constexpr Nanos kWeatherLasts = 30 * kSecond;
+// Two twins that turn bad at the same instant must first be seen to, and then moved.
+constexpr Tick kLongestSpell = 300;
+constexpr Tick kMostLateTicks = 600;
 constexpr Nanos kGust = 250 * kMillisecond;
 
 // What a host takes from its guests. Most hosts are seldom busy, and a few are for a third of the time.
@@ -119,6 +122,14 @@ void Trial::ride_out_weather() {
   cluster_.tally().counts[title + ": copies moved"] += moves;
   cluster_.tally().times[title + ": longest spell"].push_back(spells.longest * kTickLength);
   cluster_.tally().times[title + ": worst lateness"].push_back(stopwatch.worst_lateness(from, to).first);
+  // Where no machine is better than another, there is nothing to be gained.
+  const bool is_even = kind == "calm" || kind == "all bad";
+  require(moves <= (is_even ? 0 : at_first), "{}: {} copies moved", title, moves);
+  require(kind != "calm" || spells.late == 0, "{}: {} ticks were late", title, spells.late);
+  require(is_even || spells.longest <= kLongestSpell, "{}: {} ticks in a row were late", title,
+          spells.longest);
+  require(is_even || spells.late <= kMostLateTicks, "{}: {} ticks were late", title, spells.late);
+  require(!cluster_.history().log().mentions("failed"), "{}: a keeper was replaced", title);
 }
 
 }  // namespace myelin::sim
