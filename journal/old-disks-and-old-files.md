@@ -1,12 +1,12 @@
 # Old disks and old files
 
 Six losses and wrong answers were open after the fixes of 0.4.0, and one case had failed once without a trace. Most had one cause: something old passed for something new, and nothing on the disks told them apart.
-All figures are from a machine with 32 cores at a load of 60 to 120.
+All figures are from a machine with 32 cores at a load of 30 to 130.
 
 ## An emptied member that never caught up
 
-`emptied_node_gives_up_an_added_member` had once waited 90 s for `verify`. Its first half passed 19 of 19 times. By reading, it needed the added member to lead: the emptied node knew that one neither from its file nor from its disk.
-With the lead moved by short pauses, it failed in the one run of three in which the added member led. No data was lost, and `verify` was right. The runs that passed were unsound too, since two of the three members could not talk.
+`emptied_node_gives_up_an_added_member` had once waited 90 s for `verify`. Its first half passed 20 of 20 times. By reading, it needed the added member to lead: the emptied node knew that one neither from its file nor from its disk.
+One of four further runs failed, and `status` showed just that. It passes if the other member leads even for a moment, so only the simulation fails each time. No data was lost, and `verify` was right. The runs that passed were unsound too, since two of the three members could not talk.
 
 | Option | Verdict |
 |---|---|
@@ -44,8 +44,8 @@ The leader kept its clock, since nobody deposed it. For 3 s after waking it now 
 
 ## An older offer in the log
 
-It failed in 3 of 12 runs, by one tick in about 20,000. Three times the offer was one tick early, so I doubted the rule that sends a sample for a later tick on a slow network, which would vary. With 300 short connections the shift was 1 to 3 ticks, always for a connection's first offer.
-The first round trip includes the handshake. It no longer counts for that rule. A robot on a slow network may have its samples refused until its second answer.
+It failed in 5 of 15 runs, by about one tick in 20,000. In the first two that I traced the shift was one tick, so I doubted the rule that sends a sample for a later tick on a slow network, which would vary. With 300 short connections the shift was 1 to 3 ticks, always for a connection's first offer.
+The first round trip includes the handshake. It no longer counts for that rule, and 600 short connections then had no older offer. A robot on a slow network may have its samples refused until its second answer.
 
 ## Two zones beside a stalled disk
 
@@ -71,3 +71,10 @@ A node now does that only on a word that comes 3 s after it left the log, by whe
 
 It takes two disks from backups. Having `run` found the log anew whenever a holder is late after a power cut would close it, but `run` would then fail in ordinary outages in which it now waits: a founding gives up after 10 s without a member.
 The better place is the returning holder. A chunk past the mark for which the log has compared its copy should not be served until its last digest has matched a save.
+
+## Next
+
+1. Sweep thousands of seeds from 51,000,000. Only 137 have run since the last fix, at about 5 core-seconds each.
+2. Have the nodes remember every member that any of their files has listed, so that a restart with an old file retires none.
+3. Check a returning holder's chunks, as above.
+4. A short input log (`core/short_input_log_*`) and a start that is cut off (`views/cut_off_command_*`) are still tested only by scripts that race.
