@@ -39,6 +39,7 @@ def test_inhibitory_plasticity_balances_the_network_as_in_brian2():
     assert found["after"] == pytest.approx([8.7, 0.86], rel=0.1)
 
 
+@pytest.mark.race
 def test_the_triplet_rule_fits_the_pairings_as_well_as_published():
     assert figures("triplet_pairing")["error"] == pytest.approx([0.34], abs=0.03)
 
