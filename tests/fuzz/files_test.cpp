@@ -66,7 +66,7 @@ class FuzzFiles : public ::testing::Test {
     try {
       const StoredRun files = stored(run);
       for (std::size_t disk = 0; disk < 3; ++disk) {
-        for (const msg::Inspect request : {msg::Inspect{}, msg::Inspect{0, 0}})
+        for (const msg::Inspect& request : {msg::Inspect{}, msg::Inspect{0, 0}})
           archive::inspect_disk(*run.disks()[disk], setup_.id, request);
         for (const Bytes& item : files.read(disk, {kLogStream, 0}).items) decode_entry(item);
         for (const ModuleId module : {0, 1}) {
