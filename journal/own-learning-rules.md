@@ -40,8 +40,11 @@ They are ns for each event of the whole model, static ones included.
 With 20,000 neurons, `benchmarks/compare_speed.py --rule own-triplet` gave 1.88 s for a simulated second (1.67 to 2.17), and Brian2 standalone 49 s with event-driven traces in single precision.
 With one trace for each neuron, which leaves out the delays, Brian2's additive rule took 6.2 s. That was on the same busy machine.
 
+Real time was not shown there. With 10.4 million triplet synapses, four threads and a load of 65, two paced runs of 10 s took 15 and 21 s.
+
 ## What comes next
 
-1. The triplet rule's target has 24 bytes, of which `on_pre` reads 16. Keeping the rest apart, and reading a spike's values in the pass that reads its link, should save a fifth.
-2. `on_pre` cannot have local names, as Brian2's may. Only `w` can be read or set. PyNN takes no own rule.
-3. Targets' variables are brought up to date by one thread, though the strips are independent.
+1. Time all this on a quiet machine, with the built-in rules before and after.
+2. The triplet rule's target has 24 bytes, of which `on_pre` reads 16. Keeping the rest apart, and reading a spike's values in the pass that reads its link, should save a fifth.
+3. `on_pre` cannot have local names, as Brian2's may. Only `w` can be read or set. PyNN takes no own rule.
+4. Targets' variables are brought up to date by one thread, though the strips are independent.
