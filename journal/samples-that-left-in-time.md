@@ -28,7 +28,9 @@ But the length of the stalls is a guess. So members were made to count the late 
 **The guess that the sender explains nearly all was wrong** in the first run at full size that had the count. On 36 overloaded machines, 2,947 of 60,000 samples were refused, and all but 6 had left in time.
 The two followers had had them in time 3,296 times between them. One node led for the whole minute, though its machine was bad in 76% of it, and the refused samples took 7.8 ms at the median to reach it.
 
-Its network did not stall, but lagged, which the model lacked. A stall is noticed, and the grace waits it out. A lag holds up the witnesses' word as long as the samples, while messages keep coming. And the leader woke promptly, so it never handed over.
+A second run, on other machines, had 104 refused and a count of 195 between the followers.
+
+The leader's network did not stall, but lagged, which the model lacked. A stall is noticed, and the grace waits it out. A lag holds up the witnesses' word as long as the samples, while messages keep coming. And the leader woke promptly, so it never handed over.
 
 | option | |
 |---|---|
