@@ -87,7 +87,9 @@ A burst has no floor of its own. In its profile 91% of a tick is the same work f
 
 ## Checks
 
-- `synapse_bits | dieharder -g 200 -a -Y 1 -k 2`, for whole words and with `--width 12512` for the weights' bits: no failure in the tests up to the lagged sums.
+- `synapse_bits | dieharder -g 200 -a -Y 1 -k 2`, for whole words and with `--width 12512` for the weights' bits: no failure.
+  For the words, four results were weak, and passed with more samples. For the weights, `rgb_kstest_test` was weak (p = 0.0014), and still so at 1,300 samples, where the run was ended.
+  Seeds 2, 3 and 4 gave it 0.68, 0.61 and 0.42. The five tests after it ran one by one, and passed.
 - `benchmarks/compare_activity.py region` is within 2.7 standard errors of NEST in all 12 figures, and `brunel`, which has neither change, within 1.1.
 
 ## Next
