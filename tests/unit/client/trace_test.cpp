@@ -56,6 +56,7 @@ class TraceTest : public ::testing::Test {
     PhaseTimes phases;
     ArmComparison arms(setup);
     std::vector<NodeUsage> usages;
+    usages.reserve(3);
     for (NodeId node = 0; node < 3; ++node)
       usages.push_back(
           {.node = node, .incarnation = 1, .machine = {.cores = 2, .core_set = shares_cores ? 1U : 0U}});
