@@ -2,6 +2,7 @@
 
 import myelin
 import numpy as np
+import pytest
 
 MODULES = "abcd"
 
@@ -11,6 +12,7 @@ def columns(batches):
     return np.concatenate(rows, axis=1)
 
 
+@pytest.mark.race
 def test_all_modules_together_equal_each_alone(cli):
     # A block of each has 50 kB, so only all four together are worth the threads.
     text = "".join(
