@@ -88,8 +88,11 @@ void LocalRun::note(ModuleId module, const TickOutput& output, Tick tick) {
   const ModuleWiring& wiring = modules_.wiring().modules[module];
   for (const NeuronId spike : output.fired) {
     const NeuronId neuron = neuron_of(spike, spec.steps);
-    const auto step = static_cast<std::uint8_t>(step_of(spike, spec.steps));
-    if (population_of(spec, neuron).record) record_.spikes.add(tick, module, {&neuron, 1}, {&step, 1});
+    if (!population_of(spec, neuron).record) continue;
+    record_.spikes.tick.push_back(tick);
+    record_.spikes.module.push_back(module);
+    record_.spikes.neuron.push_back(neuron);
+    record_.spikes.step.push_back(static_cast<std::uint8_t>(step_of(spike, spec.steps)));
   }
   const float* next = output.probes.data();
   for (const std::uint32_t index : wiring.probes) {
