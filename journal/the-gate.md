@@ -41,6 +41,7 @@ All the other tests that 0.4.0 added passed 50 of 50, on 32 cores at loads of 30
 | `test_a_write_to_a_local_disk_that_hangs_is_named` | [a reader's write was not watched](bugs/new-a-readers-write-hangs-unnamed.md) | 50 of 50 |
 | `test_a_hung_read_of_an_earlier_run…` | [a survey never asked a node again](bugs/new-a-survey-waits-for-a-hung-disk-beside-two-sound-ones.md) | 50 of 50 |
 | `test_a_chunk_that_is_damaged_in_every_copy…` | [a recomputing that was called off](bugs/new-a-recomputing-that-ends-early-says-nothing.md) | its planted twin, 50 of 50 |
+| `test_a_cluster_keeps_snapshots_and_forks…` | The test's own. It damaged any snapshot, and expected the parent's. Default snapshots are spaced by measured costs, so on a starved machine the fork had one too | It names the parent's |
 | `test_snapshots_that_wait_for_the_disk…` | [malloc's arenas](bugs/22.1-freed-snapshots.md), mended before | 16 of 16 |
 | `test_reading_five_inputs…`, `test_steps_at_the_same_time…` | [reading ahead](bugs/22.1-five-inputs.md), and the test's own race, both mended before | 16 of 16 |
 | `slow_first_answer_freezes_the_clock` | [a first try at a steady clock](bugs/17.4-the-clock-goes-back.md), which was dropped with that script | `SteadyClock.ASlowFirstAnswerPutsItLittleAhead` |
@@ -49,7 +50,9 @@ Repeating a rare failure found only the first. The second passed 228 repeats, an
 
 ## What is left
 
-- The 1,800 tests of 0.3.0 were never admitted one by one, and some of them judge by time. Two whole runs at a load of about 100 had two failures by chance between them, both now mended.
+- **`test_pages_that_are_damaged_in_different_places_mend_each_other` can still fail.** It did once, with ten tests on four busy cores. One holder had run 10,000 ticks ahead, and its first log segment was still there at the end.
+  The other then had a kept tail of that segment's size and lacked its damaged page, and `verify --rebuild` passed. By those files, the repair copied the older state where the test expects the page. That is not yet confirmed in the code.
+- The 1,800 tests of 0.3.0 were never admitted one by one, and some of them judge by time. Two runs at a load of about 100 had two failures by chance in 3,400 tests, and a starved one two more in 478.
   So "never" is not shown. `make test PYTEST_JOBS=40` looks for the next.
 - About 50 cases in `cells`, `files`, `outside` and `steps` use no clock and no cluster, and could be admitted. A round of them takes 320 s of one core, which was too much for 50 rounds beside the other work.
 - The mended losses in `tests/cases` mostly have no test in `make test` yet.

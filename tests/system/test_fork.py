@@ -177,20 +177,21 @@ def test_a_cluster_keeps_snapshots_and_forks_on_two_machines(myelin):
     assert record(myelin, "recomputed") == expected
     assert len(myelin("cluster", "runs", cluster.file).stdout.splitlines()) == 2
 
+    # On a slow machine both runs also take snapshots that nobody asked for.
+    parent = json.loads((myelin.folder / "parent/run.json").read_text())["id"]
+    asked_for = f"data*/{parent}/snapshots/*/0000"
+
     # Every disk is lost in turn, so nothing that was written at first is left.
     def is_repaired():
         runs = myelin("cluster", "runs", cluster.file).stdout
-        return (
-            runs.count("two good copies") == 2
-            and len(list(myelin.folder.glob("data*/*/snapshots/*/*"))) >= 10
-        )
+        return runs.count("two good copies") == 2 and len(list(myelin.folder.glob(asked_for))) >= 10
 
     for node in range(4):
         cluster.kill(node)
         shutil.rmtree(myelin.folder / f"data{node}")
         cluster.start(node)
         wait_until(is_repaired, "both runs have two copies again")
-    damaged = next(myelin.folder.glob("data*/*/snapshots/*/*"))
+    damaged = next(myelin.folder.glob(asked_for))
     damaged.write_bytes(damaged.read_bytes()[:-1])
     assert "at tick 4192 is damaged" in str(myelin("verify", "parent", status=1))
     wait_until(lambda: myelin("verify", "parent", status=None).returncode == 0, "the snapshot is mended")
