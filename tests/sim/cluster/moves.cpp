@@ -53,7 +53,7 @@ void Cluster::see_placement(const msg::PlacementChanges& changes) {
 }
 
 void Nemesis::ambush_moves() {
-  cluster_.on_move = [this, share = random_.one_of({0.05, 0.2, 0.6})](std::vector<NodeId> concerned) {
+  cluster_.on_move = [this, share = random_.one_of({0.2, 0.5, 1.0})](std::vector<NodeId> concerned) {
     if (!random_.chance(share)) return;
     concerned.push_back(cluster_.leader());
     world_.after(random_.spread(100, 200'000) * kMicrosecond, [this, concerned] {
@@ -67,6 +67,8 @@ void Nemesis::ambush_moves() {
     });
   };
   undo_after(3 * kSecond, [this] { cluster_.on_move = nullptr; });
+  // Most storms are shorter than a move, and other faults keep moves from beginning.
+  world_.run_for(random_.between(0, 2 * kSecond));
 }
 
 // Guests may go on without them, for longer than a keeper would wait before it prunes.
