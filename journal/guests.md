@@ -29,3 +29,37 @@ None but the last was built. The others fell on paper, so their figures are coun
 - The burst's planner removed a storing holder by value before it made it a helper, and so listed a guest twice. A new check in the simulation found that in all ten burst seeds.
 - Every checkpoint that a move or a late twin asked for also went to the keepers that store. They now take two in a chunk at most.
 - The first benchmark ran at 0.35 of real time: nodes in network namespaces of their own all pin to the same cores. It now gives each its own.
+
+## Measured
+
+The moves' own figures are in `docs/internals/moves.md`. With each of four nodes ten times slower for 5 s in turn (`benchmarks/moves.py --slow`), alternately with c72a0148, which has reserves in memory only:
+
+| three rounds | c72a0148 | with the third disk |
+|---|---|---|
+| readable at p99, ms | 222, 299, 489 | 152, 113, 133 |
+| at p99.9 | 283, 436, 676 | 255, 149, 382 |
+| `computed_once` | 0.22, 0.29, 0.27 | 0.27, 0.37, 0.24 |
+| MB/s sent for the module | 5.4, 7.0, 6.9 | 7.1, 6.5, 10.9 |
+
+The host held the cores back in the later rounds, and more so for the new build, which had a second benchmark beside it: its third round had 2,216 late ticks. Three of the four nodes are members, so the leader is slow in some of these spells too, which no third disk helps.
+`computed_once` is nearly all the 10 s in which a holder is slow and skips ahead, so these runs can neither show nor rule out a small rise.
+
+The full `lab` on 36 ordinary machines, one run each, with the new controller as well:
+
+| | 0.3.0, 60 s | new, 40 s |
+|---|---|---|
+| readable: median; p99.9 | 43; 1,409 ms | 65; 181 ms |
+| `computed_once` | 0.023 | 0.013 |
+| late ticks | 0 | 4.4% |
+
+There a machine sent 7.8 MB/s. Moves took 0.5 to 0.8 s at best, but 7 of 18 were called off: their targets lost 30 to 50% of their time once loaded, and had nothing left to catch up with.
+The median rose, perhaps because relays waited for keepers that only store. They no longer do, but that was not measured again.
+
+## What is open
+
+1. **Traffic is not cut.** A third disk takes as much as a reserve did, and a module with both copies away takes twice that. Most of a block is the module's own spikes, which a disk must have to count for a saved tick. What is left to gain is the checkpoint, about a third.
+2. **A move fetches twice its state,** since the chunk's blocks come too, and after the checkpoint, which ages meanwhile. Sending them first needs a tail without a state that the module log can recover.
+3. **One report decides that a guest is level.** A guest that is only just able to keep up takes over at its first lucky moment. It should have to stay level for some hundred milliseconds.
+4. **A guest that cannot catch up asks for a checkpoint every half second,** which loads its wire and its source until the move is called off.
+5. Modules that learn or have synapse lists have no third disk, and their guests first copy every page.
+6. When both keepers are lost, the third disk carries the module on, and the old chunks have to be recomputed. Runs of over 100 modules have no third disks, since relays pair only the reports of two holders.

@@ -43,6 +43,18 @@ Visit Copy::visit() const {
   return holder != nullptr ? holder->visit : Visit::kNone;
 }
 
+bool Copy::is_lodged() const {
+  return stays(role()) &&
+         context_.placement.computer(module_, role() == HolderRole::kPrimary ? 0 : 1) != context_.self;
+}
+
+// Others only store, and are needed just when one of these is slow. Their node's next report will do for
+// that.
+bool Copy::is_awaited() const {
+  if (visit() != Visit::kNone) return visit() == Visit::kCalled || visit() == Visit::kRelieved;
+  return (stays(role()) && !is_lodged()) || stands_in();
+}
+
 // A fresh checkpoint is of no use to saving until the mark has passed it, which the others must do alone.
 bool Copy::is_lean() const {
   constexpr Nanos kStall = kSecond;
@@ -97,9 +109,7 @@ CopyFacts Copy::facts() const {
                   .skips_past = skips_past_,
                   .lean = is_lean(),
                   .parts = visit() == Visit::kParts,
-                  .lodged = stays(role()) && !learns_ &&
-                            context_.placement.computer(module_, role() == HolderRole::kPrimary ? 0 : 1) !=
-                                context_.self};
+                  .lodged = is_lodged() && !learns_};
   if (computation_) {
     facts.runner = computation_->live() ? CopyFacts::Runner::kLive : CopyFacts::Runner::kReplaying;
     // A late run may leave this copy no time at all, and one checkpoint after another would only fill the

@@ -39,7 +39,8 @@ class Copy {
   bool stands_in() const {
     return role() == HolderRole::kExtra && context_.placement.reserve(module_) == context_.self;
   }
-  bool is_third_disk() const { return stands_in() && visit() == Visit::kStores; }
+  // Saving usually waits for its blocks.
+  bool is_awaited() const;
   // It is no longer a holder, and has nothing that anyone could need.
   bool spent() const;
   bool settled() const;
@@ -77,6 +78,9 @@ class Copy {
   Tail& tail() const { return log_.tail(module_); }
   bool has_tick(Tick tick) const { return tick >= tail().start() && tick < tail().reach(); }
   bool keeps_record() const { return held() && visit() == Visit::kNone; }
+  bool is_third_disk() const { return stands_in() && visit() == Visit::kStores; }
+  // A guest computes in its place.
+  bool is_lodged() const;
   bool is_lean() const;
   bool starts_too_late() const;
   bool all_archived() const;

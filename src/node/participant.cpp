@@ -299,14 +299,12 @@ void Participant::poll_copies(Tick limit, bool memory_is_short) {
   }
 }
 
-// A copy that is behind the saved mark, or is on its way out, holds nothing up.
+// A copy that is behind the saved mark holds nothing up.
 Tick Participant::synced() const {
   Tick least = kMaxTick;
   for (const auto& [module, copy] : copies_) {
     const Tick durable = log_.durable(module);
-    const bool needed = stays(copy.role()) || (copy.stands_in() && copy.visit() == Visit::kNone) ||
-                        copy.visit() == Visit::kCalled;
-    if (needed && durable >= context_.progress.saved) least = std::min(least, durable);
+    if (copy.is_awaited() && durable >= context_.progress.saved) least = std::min(least, durable);
   }
   if (context_.run->options.lockstep) least = std::min(least, context_.progress.savable());
   return least;

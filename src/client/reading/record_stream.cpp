@@ -157,6 +157,15 @@ std::vector<NodeId> RecordStream::candidates() const {
     }
   }
   std::ranges::stable_partition(nodes, [&](NodeId node) { return node == preferred_; });
+  if (request_.stream == kLogStream || cluster_.stored() || limit() - next_ > kBacklog) return nodes;
+  // A keeper whose copy computes elsewhere was left for being slow, and gets the newest ticks last.
+  const std::vector<Holder>& all = cluster_.placement().holders[request_.stream];
+  for (const std::size_t slot : {0, 1}) {
+    if (computer(all, slot) == all[slot].node) continue;
+    const auto keeper = std::ranges::find(nodes, all[slot].node);
+    const auto guest = std::ranges::find(nodes, computer(all, slot));
+    if (keeper < guest) std::iter_swap(keeper, guest);
+  }
   return nodes;
 }
 

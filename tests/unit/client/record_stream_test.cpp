@@ -46,6 +46,17 @@ TEST_F(Reading, MovesOnFromASilentHolderAndTakesNoTickTwice) {
   EXPECT_THAT(take_all(), ElementsAre(Taken{0, 64, 0}, Taken{64, 128, 64}));
 }
 
+TEST_F(Reading, AsksAGuestForTheNewestTicksAndItsKeeperForOldOnes) {
+  msg::Status lodged = status(msg::Status::Role::kWorker);
+  lodged.placement = {1, {{{0}, {1, true}, {.node = 3, .computes = true, .visit = Visit::kCalled}}}};
+  from(1, lodged);
+  announce(5000);
+  EXPECT_THAT(receivers<msg::Read>(), ElementsAre(0));
+  from(0, blocks(0, 4992, 5000));
+  take_all();
+  EXPECT_THAT(receivers<msg::Read>(), ElementsAre(3));
+}
+
 TEST_F(Reading, MovesOnAtOnceWhenTheConnectionEnds) {
   announce(0);
   client.disconnected(0);
