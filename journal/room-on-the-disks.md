@@ -55,3 +55,8 @@ So it did twice with 40 modules of sources, on 64 and 24 MB, when a node's core 
 1. Lost pairs, on the third disk.
 2. `--keep`. The counting is in place: a dropped chunk is like one in a replicated archive, with a rule for a listing. What is missing is recomputing on request. `restoration.cpp` and a fork's snapshot search both read the record from tick 0.
 3. Forks that share. A chunk's salt has the run's id, so a hard link does not read in the fork, and the fork rewrites the input log. Both must change for a time that does not grow with age.
+
+## Whose archive it is
+
+At first `delete` of any copy of a local run's folder removed the archive, and with it the original's record. The manual said so, which mended nothing. A path in the archive would not survive a rename,
+so the archive notes the inode of each folder that has started or resumed the run. Where it cannot tell, as after a move to another file system, it stays and `delete` says so.

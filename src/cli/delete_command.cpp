@@ -122,10 +122,8 @@ void check_reaches_the_record(const RunFolder& folder) {
   }
 }
 
-// Only once the nodes have the deletion, or are not running.
-void delete_archive(const ArchivePlace& archive) {
-  if (const std::string left = remove_archive(archive); !left.empty())
-    fmt::print(stderr, "{}\n", printable(left));
+void tell_what_stays(const std::string& left) {
+  if (!left.empty()) fmt::print(stderr, "{}\n", printable(left));
 }
 
 void delete_by_folder(const DeleteArguments& arguments) {
@@ -143,7 +141,9 @@ void delete_by_folder(const DeleteArguments& arguments) {
       if (folder.any_node_running()) refuse_in_progress(arguments);
       confirm(arguments, " and its record", archive);
     }
-    delete_archive(archive);
+    // Only once the nodes have the deletion, or are not running.
+    tell_what_stays(folder.manifest().local ? leave_archive(archive, folder.path())
+                                            : remove_archive(archive));
     for (const std::string& left : OwnFiles(setup, folder.manifest()).remove_from(folder.path()))
       fmt::print(stderr, "{}\n", left);
   }
@@ -167,7 +167,7 @@ void delete_by_id(const DeleteArguments& arguments) {
   const archive::Inventory* known = archive::newest_of(disks);
   const ArchivePlace place = known != nullptr ? known->archive : ArchivePlace();
   delete_from_cluster(arguments, cluster.nodes, key, run, place);
-  delete_archive(place);
+  tell_what_stays(remove_archive(place));
   fmt::print(stderr, "deleted {}\n", arguments.run);
 }
 

@@ -383,6 +383,7 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   Undo undo(options.out, existed, own_files);
   make_archive(setup);
   undo.archive = ArchivePlace::of(setup);
+  if (manifest.local) note_user_of_archive(undo.archive, options.out);
   open_files(options.out)->replace(run_file::kModel, bytes_of(model_text));
   if (forks_on_cluster) {
     undo.on_nodes = [&cluster, id = setup.id] { ArchiveSurvey(cluster.nodes, cluster.key).erase(id); };

@@ -164,6 +164,7 @@ void resume(Arguments& arguments) {
     const Progress progress = Connection(folder).progress();
     check_not_past(setup, progress, end);
     at_end = progress.saved == end;
+    if (!at_end) check_archive_is_own(setup, progress.saved);
     // The repair reads what `status` had no time for. What is uncounted from the first tick on is in doubt.
     const auto unread = [&](const auto& range) {
       return range["copies"].is_null() && range["from"] != setup.options.first_tick;
@@ -193,8 +194,7 @@ void resume(Arguments& arguments) {
     held = take_nodes_to_resume(folder, arguments.options.without, arguments.options.wait);
   }
   fit_to_nodes(folder, arguments.options.without, end);
-  if (!at_end && folder.manifest().local && !folder.setup()->options.archive.empty())
-    check_archive_is_own(*folder.setup(), Connection(folder).progress().saved);
+  if (!at_end && folder.manifest().local) adopt_archive(folder);
   const auto go_on = [&](bool mended) {
     const bool complete = supervise_resumed(folder, stops, arguments.options.without, end, held, mended);
     if (!complete && RunFolder::holds_run(folder.path())) secure_snapshots(folder);

@@ -1,12 +1,30 @@
 #include "client/folder/archive_files.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 
+#include "base/printable.h"
 #include "client/folder/node_data.h"
 #include "platform/posix/posix_files.h"
 #include "store/layout.h"
 
 namespace myelin {
+namespace {
+
+constexpr const char* kArchiveUsers = "folders";
+
+// A folder keeps its inode when it is renamed, and a copy has another.
+std::string mark_in_archive(const std::filesystem::path& run_folder) {
+  struct stat status{};
+  if (stat(run_folder.c_str(), &status) != 0) throw DiskError("cannot read " + run_folder.string());
+  return fmt::format("{}/{}", kArchiveUsers, status.st_ino);
+}
+
+std::string archive_stays(const ArchivePlace& place, std::string_view reason) {
+  return fmt::format("the archive {} stays, for you to remove: {}", place.folder, reason);
+}
+
+}  // namespace
 
 void make_archive(const Setup& setup) {
   if (const ArchivePlace place = ArchivePlace::of(setup)) make_durable_folder(place.folder);
@@ -27,7 +45,35 @@ std::string remove_archive(const ArchivePlace& place) {
     if (parent->exists(folder.filename())) throw DiskError("a program still uses it");
     return {};
   } catch (const DiskError& error) {
-    return fmt::format("the archive {} stays, for you to remove: {}", place.folder, error.what());
+    return archive_stays(place, error.what());
+  }
+}
+
+void note_user_of_archive(const ArchivePlace& place, const std::filesystem::path& run_folder) {
+  if (place) open_watched_folder(place.folder)->replace(mark_in_archive(run_folder), {});
+}
+
+void adopt_archive(const RunFolder& folder) {
+  try {
+    note_user_of_archive(ArchivePlace::of(*folder.setup()), folder.path());
+  } catch (const DiskError& error) {
+    fmt::print(stderr, "the archive could not note this folder, so delete no other copy of it: {}\n",
+               printable(error.what()));
+  }
+}
+
+std::string leave_archive(const ArchivePlace& place, const std::filesystem::path& run_folder) {
+  if (!place) return {};
+  try {
+    const std::unique_ptr<Files> files = open_watched_folder(place.folder);
+    const std::string mark = mark_in_archive(run_folder);
+    if (files->exists(mark)) {
+      if (files->list(kArchiveUsers).size() == 1) return remove_archive(place);
+      files->remove(mark);
+    }
+    return archive_stays(place, "another copy of the run's folder may need it");
+  } catch (const DiskError& error) {
+    return archive_stays(place, error.what());
   }
 }
 

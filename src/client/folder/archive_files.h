@@ -16,6 +16,17 @@ ArchiveFolder open_archive(const ArchivePlace& place);
 // For a run that is deleted. Gives a line for the user if the folder stays.
 std::string remove_archive(const ArchivePlace& place);
 
+// A local run's folder can be copied, and the copies share its archive. So the archive notes each folder that
+// has started or resumed the run. Throws DiskError.
+void note_user_of_archive(const ArchivePlace& place, const std::filesystem::path& run_folder);
+
+// The same for a resume, which may go on while the archive is away.
+void adopt_archive(const RunFolder& folder);
+
+// For a local run's folder that is deleted: the archive goes only with the last folder that it has noted.
+// Gives a line for the user if it stays.
+std::string leave_archive(const ArchivePlace& place, const std::filesystem::path& run_folder);
+
 // Copies of a local run's folder share one archive, and only one of them can go on. Throws InputError if
 // another has.
 void check_archive_is_own(const Setup& setup, Tick saved);
