@@ -1,13 +1,12 @@
 import os
 from pathlib import Path
-from typing import Any, Generic, Literal, TypeAlias, TypeVar
+from typing import Any, Literal, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 VERSION: str
 
-_Answer = TypeVar("_Answer")
 _Columns: TypeAlias = tuple[NDArray[np.uint32], NDArray[np.uint32], NDArray[np.float32], NDArray[Any]]
 
 class InputError(ValueError): ...
@@ -50,7 +49,8 @@ class StepCall:
         /,
     ) -> None: ...
 
-class _Intervening(Generic[_Answer]):
+class Connection:
+    def __init__(self, folder: RunFolder, /) -> None: ...
     def set(
         self,
         group: str,
@@ -59,7 +59,7 @@ class _Intervening(Generic[_Answer]):
         values: dict[str, NDArray[np.float64]],
         spike_ticks: list[list[float]],
         /,
-    ) -> _Answer: ...
+    ) -> Receipt: ...
     def set_projection(
         self,
         projection: int,
@@ -69,13 +69,10 @@ class _Intervening(Generic[_Answer]):
         weights: NDArray[np.float64],
         keys: NDArray[np.uint64],
         /,
-    ) -> _Answer: ...
+    ) -> Receipt: ...
     def silence(
         self, group: str, neurons: NDArray[np.int64] | None, tick: int, until: int | None, /
-    ) -> _Answer: ...
-
-class Connection(_Intervening[Receipt]):
-    def __init__(self, folder: RunFolder, /) -> None: ...
+    ) -> Receipt: ...
     def close(self) -> None: ...
     def flush(self, timeout: float) -> None: ...
     def give_warnings(self) -> None: ...
@@ -125,8 +122,30 @@ class LoadedModel:
     def describe(self) -> dict[str, Any]: ...
     def synapses(self, projection: int, /) -> _Columns: ...
 
-class Trial(_Intervening[None]):
+class Trial:
     def __init__(self, model: LoadedModel, /) -> None: ...
+    def set(
+        self,
+        group: str,
+        neurons: NDArray[np.int64] | None,
+        tick: float,
+        values: dict[str, NDArray[np.float64]],
+        spike_ticks: list[list[float]],
+        /,
+    ) -> None: ...
+    def set_projection(
+        self,
+        projection: int,
+        tick: float,
+        learning: bool | None,
+        scale: float | None,
+        weights: NDArray[np.float64],
+        keys: NDArray[np.uint64],
+        /,
+    ) -> None: ...
+    def silence(
+        self, group: str, neurons: NDArray[np.int64] | None, tick: int, until: int | None, /
+    ) -> None: ...
     def restart(self, seed: int, /) -> None: ...
     def tick(self) -> int: ...
     def supply(
