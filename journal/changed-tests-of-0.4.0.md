@@ -87,3 +87,34 @@ By reading, three cases could fail by chance:
 Besides those three, only `test_undone_foundings.py`, `test_exiting_nodes.py` and two variants of `test_tried_backups.py` were run, on 172d255b, and gave their expected results. No C++ test was run.
 
 The six mends that this check proposed were then made as proposed. The two `test_copying_old_ticks_*` are as they were, and run alone.
+
+## A third check, from c72a0148 to 51e9b12c
+
+A model which wrote none of the changes judged them, by reading alone. It built and ran nothing.
+
+| weaker test | why | smallest mend |
+|---|---|---|
+| `ASlowNodeIsReplacedWhileItsTwinIsLateToo`, `ANodeThatLeavesItsTwin…` | They now test moves to guests. The two verdicts for a late run remain in `slower_than_twin`, for modules that are pinned or learn, and no other test was found that requires them | Run both once more with `stay`, and expect `ever_slow(1)` |
+| `GetsNothingBackDuringALongSpell…` | **Deleted**, with the return home in `ComputesOnUntil…`. Heirs are gone, but the ever rarer trials of a slow node remain, and no test was found for `find_still_slow` | Restore it with pinned modules |
+| `NothingChangesWhereNothingWouldBeGained` | Unchanged, but its nodes report no machine times, so no machine can be left for its strain | Set `reports_times` |
+| `AMachineThatHasSlowedDown…` | Its workload now holds the spare back for a second, and it does not say why. That may give the leader the time to learn the slowness | Take that out, or add the case without it |
+| `test_cases.py` | All cases have left CI for `make test-races`. A miss is a skip, where twelve failed, so a script that no longer meets its trigger fails nothing | Read the skips before a release |
+| `test_mistaken_retirements.py`, `test_exiting_nodes.py`, `test_of_offers_that_bunch…` | They have left CI too, with all their assertions. `OldDisks.*` and `Offering.*` stand in for the first and last | Admit them, or run `make test-races` before a release |
+| `Distributions.OfWeightsAreAsDeclared` | Slightly: fine normal weights are sampled with `fixed_indegree`, and no longer with redrawn targets. Coarse ones are spread over their step first. Both keep the old bounds | Add `fixed_outdegree` with a deviation too small to be coarse |
+
+| other change | verdict |
+|---|---|
+| The rest of `rebalancer_test.cpp` | As strict, or went with its feature: going back after a spell or a failure, and moving for a round trip only if the lead suffers. The round trip that must move nothing is 2 ms, and was 6. Most deadlines are shorter |
+| `tests/sim` | No bound, checker or audit is looser, and no seed has left `ctest`. Drift, failover and burst are untouched, and noise has one more bound. Learning seeds draw from six rules for four, so they are other runs now |
+| `test_fork.py` | Stricter: only the parent's own snapshot counts |
+| `test_tried_backups.py`, `open.txt`, `timed.txt` | Stricter: a variant and five cases must now pass, and timed cases run. The one case added to `open.txt` is new |
+| The pinned digest of numerics 4 | Went with the coarse weights and the new drive. That version is unreleased, and the digests of 1 to 3 are unchanged |
+| `zones_test.cpp`, the engine's references and rigs, `brian_reference.py` | As strict. They follow the product, or add cases |
+| `Makefile` | Half as many Python tests again run at once. No `--no-default-snapshots` was added |
+
+No test of 12b0619e has the mark `race`. Eight of its names are gone: five in `rebalancer_test.cpp`, judged here, and three before c72a0148.
+
+`tests/faults/promises.md` promises no less than at either commit. In `docs/operations/promises.md`:
+- **One way out is withdrawn.** Retiring a lost member no longer ends a run's wait for it, which takes `resume --without`. The changelog says so.
+- **"A node is slow" is out of date.** Its 2.25 s hold only where a copy cannot move cheaply, a slow saver has 30 s more beside a third disk, and copies do move while both are late. Its fault test runs on shared cores, so it meets only the old verdict.
+- The archive's limit is new, and concerns only runs that ask for one.
