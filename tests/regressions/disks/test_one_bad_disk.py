@@ -242,13 +242,20 @@ def test_a_hung_disk_is_replaced_in_a_paced_run_that_is_late(cli):
         status = cli.wait_for_saved("run", 100)
         return status["tick"] > status["saved_ticks"] + 1000
 
+    def is_replaced():
+        computers = [node["name"] for node in cli.status("run")["nodes"] if node["computes"]]
+        return "n1" not in computers and "n1 failed" in cli.export("run", "events")
+
     wait_until(is_late, "the run is late")
     hang_disk(lab, 1)
     time.sleep(3)  # for what was synced to be saved
     saved = saved_if_any(cli, "run")
     with promise():
-        assert within(90, lambda: saved_if_any(cli, "run") > saved + 64)
+        # The third disk saves meanwhile, so saving does not show that the hang has been noticed.
+        assert within(90, lambda: saved_if_any(cli, "run") > saved + 64 and is_replaced())
         expect_to_be_named(cli, 1)
+        saved = saved_if_any(cli, "run")
+        assert within(90, lambda: saved_if_any(cli, "run") > saved + 64)
 
 
 @pytest.mark.parametrize("node", range(3))
