@@ -14,6 +14,8 @@ from harness import PATIENCE_S, SLOWDOWN, wait_until
 
 QUICK = ("--pace", "off", "--threads", 1)
 WHOLE = ("--split", "off")
+# Default ones are spaced by measured costs, and a snapshot's pages are in kept-pages/ in place of pages/.
+ONLY_ASKED_SNAPSHOTS = ("--no-default-snapshots",)
 ENDLESS = 10**8  # ticks
 
 

@@ -33,7 +33,8 @@ MODEL = (
 
 @pytest.fixture
 def run(myelin):
-    return myelin.run(myelin.write(MODEL), "run", END, "--snapshot-at", SNAPSHOT, "--split", "off")
+    options = ["--snapshot-at", SNAPSHOT, "--no-default-snapshots", "--split", "off"]
+    return myelin.run(myelin.write(MODEL), "run", END, *options)
 
 
 def holders(myelin, run):

@@ -14,6 +14,7 @@ import myelin
 from bad_disks import flip, inject, records, with_fault
 from commands import (
     ENDLESS,
+    ONLY_ASKED_SNAPSHOTS,
     QUICK,
     WHOLE,
     attempt,
@@ -76,8 +77,9 @@ def test_passing_read_errors_do_not_make_the_repair_erase_logs(cli):
 
 def test_another_runs_page_does_not_pass_verify(cli):
     lab = Lab(cli).start()
+    model = cli.write(paged_learner(nodes=["n0", "n1"]))
     for run, seed in (("other", 2), ("run", 1)):
-        cli.run(cli.write(paged_learner(nodes=["n0", "n1"])), run, 10000, "--seed", seed, *WHOLE, *ON_CLUSTER)
+        cli.run(model, run, 10000, "--seed", seed, *WHOLE, *ONLY_ASKED_SNAPSHOTS, *ON_CLUSTER)
     await_verified(cli, "run")
     lab.shut_down()
     own, other = (lab.data(0) / run_id(cli, run) / "pages" / "0" for run in ("run", "other"))

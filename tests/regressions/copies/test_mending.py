@@ -9,6 +9,7 @@ import pytest
 from bad_disks import flip_at_share
 from commands import (
     ENDLESS,
+    ONLY_ASKED_SNAPSHOTS,
     QUICK,
     WHOLE,
     attempt,
@@ -119,7 +120,8 @@ def test_a_damaged_page_is_kept_while_its_other_copy_cannot_be_read(cli, where):
 
 @pytest.mark.parametrize("places", [3, 14, 80])
 def test_damage_that_alternates_between_a_pages_copies_is_mended(cli, places):
-    cli("run", cli.write(paged_learner()), "--out", "run", "--ticks", 10_000, *QUICK, *WHOLE)
+    model = cli.write(paged_learner())
+    cli("run", model, "--out", "run", "--ticks", 10_000, *QUICK, *WHOLE, *ONLY_ASKED_SNAPSHOTS)
     name = min(page.name for page in Path().glob("run/nodes/*/*/pages/0/*"))
     copies = list(Path().glob(f"run/nodes/*/*/pages/0/{name}"))
     assert len(copies) == 2
@@ -134,7 +136,8 @@ def test_damage_that_alternates_between_a_pages_copies_is_mended(cli, places):
 
 
 def test_a_fork_recomputes_a_page_whose_copies_cannot_mend_each_other(cli):
-    cli("run", cli.write(paged_learner()), "--out", "run", "--ticks", 10_000, *QUICK, *WHOLE)
+    model = cli.write(paged_learner())
+    cli("run", model, "--out", "run", "--ticks", 10_000, *QUICK, *WHOLE, *ONLY_ASKED_SNAPSHOTS)
     cli("fork", "run", "--at", 10_000, "--ticks", 11_000, "--out", "before", *QUICK)
     name = min(page.name for page in Path().glob("run/nodes/*/*/pages/0/*"))
     copies = list(Path().glob(f"run/nodes/*/*/pages/0/{name}"))
