@@ -88,7 +88,7 @@ Besides those three, only `test_undone_foundings.py`, `test_exiting_nodes.py` an
 
 The six mends that this check proposed were then made as proposed. The two `test_copying_old_ticks_*` are as they were, and run alone.
 
-## A third check, from c72a0148 to 51e9b12c
+## A third check, from c72a0148 to 09b44101
 
 A model which wrote none of the changes judged them, by reading alone. It built and ran nothing.
 
@@ -110,7 +110,9 @@ A model which wrote none of the changes judged them, by reading alone. It built 
 | `test_tried_backups.py`, `open.txt`, `timed.txt` | Stricter: a variant and five cases must now pass, and timed cases run. The one case added to `open.txt` is new |
 | The pinned digest of numerics 4 | Went with the coarse weights and the new drive. That version is unreleased, and the digests of 1 to 3 are unchanged |
 | `zones_test.cpp`, the engine's references and rigs, `brian_reference.py` | As strict. They follow the product, or add cases |
-| `Makefile` | Half as many Python tests again run at once. No `--no-default-snapshots` was added |
+| `test_a_hung_disk_is_replaced_in_a_paced_run_that_is_late` | Changed to end a failure, and as strict: the node must be replaced within the same 90 s, and saving must then go on. It no longer meets a run without a third disk, which a variant with `--no-reserves` would |
+| `--no-default-snapshots` in `test_pages.py`, `test_copies.py` and `test_mending.py` | As strict. It changes their workload, but only takes away snapshots that came by chance, and moved the pages that they damage. No assertion changed |
+| `Makefile` | Python tests run in 12 processes on 32 cores, where they had 8 |
 
 No test of 12b0619e has the mark `race`. Eight of its names are gone: five in `rebalancer_test.cpp`, judged here, and three before c72a0148.
 
