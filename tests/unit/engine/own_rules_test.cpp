@@ -123,6 +123,27 @@ TEST(OwnRules, DrawAnewFromAReseeding) {
   EXPECT_EQ(weights_after(forked, 20), weights_after(model, 20));
 }
 
+TEST(OwnRules, DivideExactly) {
+  for (const auto& [on_pre, right] : {std::pair{"w = (49*w) % 49", 0},
+                                      {"w = (49*w) // 49", 1},
+                                      {"w = 3*w / 10 <= 0.3", 1},
+                                      {"w = 35*w / 100 > 0.35", 0}}) {
+    const Model model = seeded(own_fan("0", 1, 1, fmt::format("on_pre = '{}'", on_pre)));
+    EXPECT_EQ(weights_after(model, 3).front(), right) << on_pre;
+  }
+}
+
+TEST(OwnRules, FollowARhythmForAYear) {
+  for (const double since : {0.0, 3.6e6, 8.64e7, 3.2e10, -3.6e6}) {
+    const double angle = 2 * std::numbers::pi * 3 / 25;
+    for (const auto& [function, right] :
+         {std::pair{"sin", std::sin(angle)}, {"cos", std::cos(angle)}, {"tan", std::tan(angle)}}) {
+      const std::string keys = fmt::format("on_pre = 'w = {}(2*pi*40*(t + {})/1000)'", function, since);
+      EXPECT_NEAR(weights_after(seeded(own_fan("2", 1, 1, keys)), 5).front(), right, 1e-5) << keys;
+    }
+  }
+}
+
 TEST(OwnRules, FailTheRunOnceAValueIsNotFinite) {
   for (const auto& [keys, what] :
        {std::pair{"on_pre = 'post += 1; w = log(w - 2)'",

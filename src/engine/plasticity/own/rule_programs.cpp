@@ -1,5 +1,7 @@
 #include "engine/plasticity/own/rule_programs.h"
 
+#include <numbers>
+
 namespace myelin::engine {
 
 bool RuleProgram::reads(RuleInput::Kind kind, Side side) const {
@@ -110,11 +112,16 @@ class RulePrograms::Compiler {
     if (node.op == Op::kTime) return input({kTime});
     if (node.op == Op::kCurrent) return input({kLevel});
     if (node.op == Op::kUniform) return input({kDraw, Side::kSynapse, node.index});
-    if (node.op != Op::kDivide || part.is_constant()) return part;
-    // Dividing takes many times as long.
-    const Value divisor = step_.graph.at(node.operands[1]);
-    if (!divisor.is_constant()) return part;
-    return step_.graph.at(node.operands[0]) * (step_.graph.number(1) / divisor);
+    if ((node.op == Op::kSin || node.op == Op::kCos) && !part.is_constant())
+      return operation(node.op, within_half_a_turn(step_.graph.at(node.operands[0])));
+    return part;
+  }
+
+  // The interpreter's sine rounds its angle to a float, and an angle that follows `t` grows without end.
+  static Value within_half_a_turn(Value angle) {
+    constexpr double kTurn = 2 * std::numbers::pi;
+    const Value turns = angle * (1 / kTurn);
+    return (turns - operation(Op::kFloor, turns + 0.5)) * kTurn;
   }
 
   RuleProgram program(Side side, const std::vector<equations::Assignment>& assignments,
