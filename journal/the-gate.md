@@ -48,10 +48,21 @@ All the other tests that 0.4.0 added passed 50 of 50, on 32 cores at loads of 30
 
 Repeating a rare failure found only the first. The second passed 228 repeats, and 59 more with paused nodes, and was then traced in minutes from the files of one failure. So keep a failed test's folder.
 
+## Three more, each traced from the files of one failure
+
+**`test_a_hung_disk_is_replaced_in_a_paced_run_that_is_late`** was wrong since [the third disk](../docs/internals/moves.md#the-third-disk). It took saving for a sign that the hung node had been replaced, and then expected its name at once.
+Now the third disk saves all along: the saved mark went from 800 to 896 about 3 s into the hang, and a disk counts as hung after 5 s. So the test passed only where 64 more ticks took until then.
+It now waits for the replacement itself within the same 90 s, expects the name at once as before, and also expects saving to go on afterwards.
+
+**`test_another_runs_page_does_not_pass_verify`** found `pages/` empty. Default snapshots are 4,000 ms of measured work apart, and at least 8,192 ticks. On the starved machine one fell on 8,192, so the last pages were in `kept-pages/`.
+Nothing was lost. The tests that pick files from `pages/` after a run of fixed length over 8,192 ticks now give `--no-default-snapshots`.
+
+**`test_pages_that_are_damaged_in_different_places_mend_each_other`** showed a flaw of the repair. One holder had run 10,000 ticks ahead, so its first log segment was still there at the end, with a checkpoint on the snapshot's pages.
+The repair counted that older state as whole, copied it to the other holder, and dropped the damaged page. That made two good copies, but of a state 8,192 ticks older than the two disks could have put together.
+A disk's `needed_pages` now always has the newest checkpoint's, and a disk that can go on from an older one gets them too. On the failure's folder, `resume` left 9 and 9 pages before, and leaves 10 and 10.
+
 ## What is left
 
-- **`test_pages_that_are_damaged_in_different_places_mend_each_other` can still fail.** It did once, with ten tests on four busy cores. One holder had run 10,000 ticks ahead, and its first log segment was still there at the end.
-  The other then had a kept tail of that segment's size and lacked its damaged page, and `verify --rebuild` passed. By those files, the repair copied the older state where the test expects the page. That is not yet confirmed in the code.
 - The 1,800 tests of 0.3.0 were never admitted one by one, and some of them judge by time. Two runs at a load of about 100 had two failures by chance in 3,400 tests, and a starved one two more in 478.
   So "never" is not shown. `make test PYTEST_JOBS=40` looks for the next.
 - About 50 cases in `cells`, `files`, `outside` and `steps` use no clock and no cluster, and could be admitted. A round of them takes 320 s of one core, which was too much for 50 rounds beside the other work.

@@ -251,12 +251,19 @@ class DiskScan {
     return kMaxTick;
   }
 
-  // Of those that are early enough: a whole one, or else the newest, which other disks may complete.
+  // Of those that are early enough: the newest, which other disks may complete, and a whole one until then.
   std::vector<RepairUnit> needed_pages(const RunOptions& options, const Tail& tail, Tick saved) {
     const CheckpointPtr newest = tail.checkpoint_by(latest_base(options.first_tick, saved));
-    CheckpointPtr needed = newest;
-    while (needed && !is_whole(options, *needed)) needed = tail.checkpoint_by(needed->tick - 1);
-    return newest ? pages_of(options, needed ? *needed : *newest) : std::vector<RepairUnit>();
+    if (!newest) return {};
+    std::vector<RepairUnit> pages = pages_of(options, *newest);
+    CheckpointPtr whole = newest;
+    while (whole && !is_whole(options, *whole)) whole = tail.checkpoint_by(whole->tick - 1);
+    if (whole && whole != newest) {
+      for (const RepairUnit& page : pages_of(options, *whole)) {
+        if (std::ranges::count(pages, page) == 0) pages.push_back(page);
+      }
+    }
+    return pages;
   }
 
   void read_logs(RunOnDisk disk) {

@@ -71,7 +71,7 @@ struct Holding {
   std::vector<std::uint32_t> snapshots;  // their numbers, in order
   std::vector<Tick> pages;               // both in order
   std::vector<Tick> kept_pages;
-  // Those of the checkpoint that it would go on from, whether it has them or not.
+  // Those of the checkpoints that it could go on from, whether it has them or not.
   std::vector<RepairUnit> needed_pages;
   std::vector<PartialSnapshot> partial_snapshots;  // among `snapshots`, and in order
   std::vector<std::uint32_t> unwritten_snapshots;  // saved ones that have no file, and that its log can give

@@ -94,9 +94,13 @@ class Assessor {
                                 ? RepairUnit{Kind::kInputLog, stream, end}
                                 : RepairUnit{Kind::kTails, stream, end, {stream}, latest_base(first, end)};
     Disks with_last = secure(last, homes, known);
+    // A disk that could go on from an older checkpoint has its newest mended too, or it would recompute more.
+    for (const Disk* target : known) {
+      if (with_last.empty() || target->inventory.holds(last))
+        copy_pages(target, target->inventory.holding(stream), known);
+    }
     if (with_last.empty()) {
       if (stream != kLogStream) pool_fragments(stream, known);
-      for (const Disk* target : known) copy_pages(target, target->inventory.holding(stream), known);
       // What is left of it is no less worth keeping.
       RepairUnit shorter = last;
       shorter.position = first;
