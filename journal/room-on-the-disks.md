@@ -40,11 +40,18 @@ The two copies were 10.3 times the four disks, none was ever over half full, no 
 Four attempts before it failed, and in none had the archive fallen behind. `lab` itself with 5,000 neurons a module ran at 0.4 times real time on the four cores at hand. With 1,000, unpaced, a module log filled disks of 16 MB.
 So it did twice with 40 modules of sources, on 64 and 24 MB, when a node's core was taken from it and the run fell late. So the goal is not shown for `lab` itself.
 
+## Disks that are set back
+
+With all disks set back to a backup, the archive has chunks of the lost future under the same generation. A test showed readers getting them with status 0, once a holder had been emptied.
+To refuse a cluster's `resume`, as a local one is refused, would miss an archive that is away just then, and leave the operator only a fork. So every `resume` that takes such a run further is a founding, and two histories
+share a folder only if they draw the same 16 bits. A holder also compares the archive's chunk with its own before it tells another to do without.
+
+Recomputing stored a module's whole past on its target, which filled disks that the run had outgrown. It now leaves out each chunk that a replicated archive has with the same items.
+
 ## Open
 
 - A holder that restarts, or a substitute, has its twin read each old chunk in the archive before it does without. That finds damage, but takes as long as reading the module's past. Saving does not wait for it.
 - Snapshots stay on the nodes if the archive is not replicated, and those of modules that learn always do: a tail may need their pages.
-- If all disks are set back to a backup without a founding, the archive has chunks of the lost future under the same generation. A local `resume` refuses. On a cluster the nodes keep their own chunks, which differ, and `verify` says so, but a node that has none may serve the archive's.
 - While substitutes skip a past, a module's third disk writes each new chunk too, since it goes by the keepers' gaps. A report needs to say how far a holder has written.
 - A disk needs room for its module log twice, or it never recovers from a failed write: with 11 MB of log on disks of 20 MB, the chunks left once the archive was back, and nothing was lost, but saving did not go on.
 - A late run's module log grows by up to 32,768 ticks, which no forecast counts.

@@ -6,10 +6,12 @@
 
 #include "base/codec.h"
 #include "client/cluster/key_file.h"
+#include "client/folder/archive_files.h"
 #include "fork/parent_record.h"
 #include "fork/recomputation.h"
 #include "model/list_pieces.h"
 #include "platform/posix/compute_pool.h"
+#include "store/chunks.h"
 
 namespace myelin {
 namespace {
@@ -70,7 +72,7 @@ class RestoredCopy {
     for (; archived_ + kChunkTicks <= confirmed_; archived_ += kChunkTicks) {
       archive::PutChunk chunk{part_, archived_};
       for (const BlockPtr& block : tail_.blocks(archived_, confirmed_)) chunk.items.push_back(block->record);
-      store_in_portions(std::move(chunk));
+      if (!archive_stands_in(chunk)) store_in_portions(std::move(chunk));
     }
     const std::vector<Tick>& snapshots = run_.options.snapshots;
     for (; snapshot_ < snapshots.size() && snapshots[snapshot_] <= confirmed_; ++snapshot_) {
@@ -96,6 +98,18 @@ class RestoredCopy {
   }
 
  private:
+  // The past may be many times what the node's disk holds. An archive that fails is not asked again.
+  bool archive_stands_in(const archive::PutChunk& chunk) {
+    if (!asks_archive_) return false;
+    try {
+      ArchiveFolder folder = open_archive(ArchivePlace::of(run_));
+      return read_chunk(folder.of_chunk(chunk.start), run_.id, part_, chunk.start, SIZE_MAX) == chunk.items;
+    } catch (const DiskError&) {
+      asks_archive_ = false;
+      return false;
+    }
+  }
+
   // It counts only with its checkpoint, which has its hash.
   void store_page(const PageFile& page, std::size_t learnt_bytes) {
     const Sweeps sweeps(run_.options, part_, Sweeps::pages_for(run_.options, learnt_bytes));
@@ -121,6 +135,7 @@ class RestoredCopy {
   Tick confirmed_ = tail_.start();
   Tick archived_ = tail_.start();
   std::uint32_t snapshot_ = 0;  // the next
+  bool asks_archive_ = run_.options.archive_replicated;
 };
 
 }  // namespace

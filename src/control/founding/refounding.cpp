@@ -251,6 +251,8 @@ class Planner {
   bool goes_on_as_it_is(const Refounding& plan, const Ledger& ledger, const Change& change) const {
     // A founding that has been begun may have left its number on a disk that then failed.
     if (plan.unchecked || folder_.tried != 0 || !former_members(ledger).empty()) return false;
+    // The disks may be from a backup, and the archive then has other chunks for this generation's next ticks.
+    if (!run_.options.archive.empty() && folder_.goal > ledger.progress().saved) return false;
     // A member that missed the founding may lack the log, and no leader has been there to give it.
     const bool unled = quorum_.generation != 0 && !quorum_.newest.state->had_a_leader();
     // Nodes learn of added machines and of new zones only by a founding.

@@ -123,6 +123,15 @@ class Archive : public testing::TestWithParam<int> {
     return counts;
   }
 
+  // A good chunk of module 0, as another history of the run might have left it. Gives its path on a node.
+  std::string plant_other_chunk(Tick start) {
+    std::string path = layout::chunk(run, 0, start);
+    Disk elsewhere(world);
+    write_chunk(elsewhere, run, 0, start, std::vector<Bytes>(items_per_chunk(0), Bytes{1}));
+    share->disk.replace("0" + path.substr(path.find('/')), elsewhere.read(path));
+    return path;
+  }
+
   void expect_whole() {
     EXPECT_EQ(lasting_problem(site), "");
     Site undisturbed(0, draw(GetParam(), false));
@@ -228,6 +237,37 @@ TEST_P(Archive, ItsDamageIsNamedAndMendedFromANode) {
   } else {
     expect_whole();
   }
+}
+
+TEST_P(Archive, GivesAResumedRunNothingOfAnAbandonedHistory) {
+  site.found(1000);
+  site.stop();
+  const std::string path = plant_other_chunk(kChunkTicks);
+  share->away = random.chance(0.5);
+  site.resume(end, 2000);
+  heal();
+  site.await_end();
+  EXPECT_EQ(lasting_problem(site), "");
+  world.run_for(15 * kSecond);
+  EXPECT_THAT(archived(path), testing::SizeIs(2));
+  share->disk.remove("0" + path.substr(path.find('/')));
+  expect_whole();
+}
+
+TEST_P(Archive, NoHolderVouchesForAChunkThatDiffersFromItsOwn) {
+  const std::string path = plant_other_chunk(0);
+  site.found(2 * kChunkTicks + 2000);
+  const auto copies = [&] {
+    return std::ranges::count_if(site.listed(), [&](NodeId one) { return world[one].files().exists(path); });
+  };
+  const std::vector<NodeId> holders = site.view().placement().staying(0);
+  const bool first_is_higher =
+      outranks(site.setup()->nodes[holders[0]].name, site.setup()->nodes[holders[1]].name, 0, 0);
+  const NodeId lower = site.machine_of(holders[first_is_higher ? 1 : 0]);
+  lose_disk(lower);
+  site.start(lower);
+  site.await_end();
+  EXPECT_GE(copies(), 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Archive, testing::Range(0, 6));
