@@ -52,6 +52,7 @@ Recomputing stored a module's whole past on its target, which filled disks that 
 
 - A holder that restarts, or a substitute, has its twin read each old chunk in the archive before it does without. That finds damage, but takes as long as reading the module's past. Saving does not wait for it.
 - Snapshots stay on the nodes if the archive is not replicated, and those of modules that learn always do: a tail may need their pages.
+- A local `resume` is no founding, and cannot see that another copy of its folder has gone on while the archive is away.
 - While substitutes skip a past, a module's third disk writes each new chunk too, since it goes by the keepers' gaps. A report needs to say how far a holder has written.
 - A disk needs room for its module log twice, or it never recovers from a failed write: with 11 MB of log on disks of 20 MB, the chunks left once the archive was back, and nothing was lost, but saving did not go on.
 - A late run's module log grows by up to 32,768 ticks, which no forecast counts.

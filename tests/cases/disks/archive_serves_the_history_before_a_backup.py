@@ -1,5 +1,5 @@
-"""All nodes of a cluster are set back to a backup, and the run is resumed with other samples. Readers then get
-the archive's chunks of the abandoned history, with status 0.
+"""All nodes of a cluster are set back to a backup, and the run is resumed with other samples. Readers then
+get the archive's chunks of the abandoned history, with status 0.
 
 Right: the record is what the input log gives, so a replay has the same digest. The control has no archive.
 Cause: without a founding both histories have one generation, and so one folder in the archive. Only a local

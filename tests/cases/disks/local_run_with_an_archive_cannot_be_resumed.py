@@ -2,8 +2,8 @@
 without a word, and ends with status 1 and "no node of r answers".
 
 Right (disks.md): `resume` "goes on with the same archive". The control has no archive.
-Cause: cli/run_commands.cpp opens Connection(folder) for check_archive_is_own while it holds the run's claim, and
-before it has started the nodes. Session::nodes_are_gone takes the claim for a sign that nodes are coming.
+Cause: cli/run_commands.cpp opens Connection(folder) for check_archive_is_own while it holds the run's claim,
+and before it has started the nodes. Session::nodes_are_gone takes the claim for a sign that nodes are coming.
 """
 
 import os

@@ -1,10 +1,11 @@
-"""A run with a replicated archive has outgrown its nodes' disks, as it is meant to. One chunk in the archive is
-then damaged. `resume` cannot recompute it: it fills three nodes' disks in turn, and ends with status 1.
+"""A run with a replicated archive has outgrown its nodes' disks, as it is meant to. One chunk in the archive
+is then damaged. `resume` cannot recompute it: it fills three nodes' disks in turn, and ends with status 1.
 
-Right (disks.md): "A damaged one is replaced from a node, or recomputed by `resume`". The control has disks that
-hold the whole past.
-Cause: RestoredCopy::confirm (fork/restoration.cpp) stores every chunk from tick 0 on the target node, also those
-that are whole in the archive, and nothing waits for the offloader. A fork's PastWriter has store_in_archive.
+Right (disks.md): "A damaged one is replaced from a node, or recomputed by `resume`". The control has disks
+that hold the whole past.
+Cause: RestoredCopy::confirm (fork/restoration.cpp) stores every chunk from tick 0 on the target node, also
+those that are whole in the archive, and nothing waits for the offloader. A fork's PastWriter has
+store_in_archive.
 """
 
 import glob

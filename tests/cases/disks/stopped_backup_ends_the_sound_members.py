@@ -1,10 +1,11 @@
 """One node is restored from a backup that was started and stopped. It leads, and the two sound nodes exit.
 
-All data folders are copied while the run is at about tick 900, and it goes on under the same clock. The copy is
-tried: its nodes are started, and `stop` ends it there. Later node a loses its disk, and is restored from that copy.
+All data folders are copied while the run is at about tick 900, and it goes on under the same clock. The copy
+is tried: its nodes are started, and `stop` ends it there. Later node a loses its disk, and is restored from
+that copy.
 
-Right: a node "catches up before it votes or counts as a copy, whether its disk is current, old, empty or damaged",
-or readers name the conflict. The control restores the same backup untried.
+Right: a node "catches up before it votes or counts as a copy, whether its disk is current, old, empty or
+damaged", or readers name the conflict. The control restores the same backup untried.
 Cause: have_parted tells copies apart only by the clocks that they began, and a stop begins none. The copy's
 election has given a's short log a higher ballot, so it wins.
 """
@@ -65,4 +66,6 @@ for name in "abc":
     cluster.p[name] = spawn("node", *ON_CLUSTER, "--name", name, "--data", "data/" + name, out=name + ".log")
 whole = poll(lambda: my("verify", "r")[0] == 0, 30) and record() == before
 show("verify", "r")
-verdict(exited and f"sound nodes have exited: {exited}", not whole and "with a emptied, the run is not as it was")
+verdict(
+    exited and f"sound nodes have exited: {exited}", not whole and "with a emptied, the run is not as it was"
+)
