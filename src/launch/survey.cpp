@@ -52,7 +52,7 @@ std::vector<std::vector<Trip>> trips_of(const std::vector<Presence>& roll,
 }
 
 // By node: a round trip, such that a pair's is about the mean of its ends'. 0 for a node without any.
-std::vector<float> fit_round_trips(const std::vector<std::vector<Trip>>& trips, Nanos RoundTrips::*which) {
+std::vector<float> fit_round_trips(const std::vector<std::vector<Trip>>& trips, Nanos RoundTrips::* which) {
   std::vector<float> fitted(trips.size());
   for (int round = 0; round < kFittingRounds; ++round) {
     const std::vector<float> before = fitted;

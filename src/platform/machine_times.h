@@ -16,8 +16,7 @@ void add_change(Totals& sum, const Totals& before, const Totals& after) {
     ((get<I>(sum.fields()) =
           word(get<I>(sum.fields())) + word(get<I>(after.fields())) - word(get<I>(before.fields()))),
      ...);
-  }
-  (std::make_index_sequence<std::tuple_size_v<decltype(sum.fields())>>());
+  }(std::make_index_sequence<std::tuple_size_v<decltype(sum.fields())>>());
 }
 
 // How well the machine serves the compute threads. It is renewed ten times a second.

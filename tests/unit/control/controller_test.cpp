@@ -47,6 +47,24 @@ TEST_F(LateRunTest, ANodeThatLeavesItsTwinTheOnlySenderIsReplacedThoughItsThread
   EXPECT_THAT(play(3 * kSecond), Contains(HasSubstr("moves from n1")));
 }
 
+class StayingLateRunTest : public LateRunTest {
+ protected:
+  StayingLateRunTest() : LateRunTest([](myelin::Setup& setup) { setup.options.stay = true; }) {}
+
+  void expect_verdict(double slowness) {
+    set_lag(500);
+    machines[1].slowness = slowness;
+    machines[1].lag = 700;
+    play(3 * kSecond);
+    EXPECT_TRUE(detector.ever_slow(1));
+    EXPECT_EQ(computing().count(1), 0);
+  }
+};
+
+TEST_F(StayingLateRunTest, ASlowNodeLosesItsModulesWhileItsTwinIsLateToo) { expect_verdict(5); }
+
+TEST_F(StayingLateRunTest, ANodeThatLeavesItsTwinTheOnlySenderLosesItsModules) { expect_verdict(1.8); }
+
 TEST_F(LateRunTest, ANodeThatOnlyFollowsIsNotBlamed) {
   work = {4, 4};
   set_lag(500);
@@ -180,6 +198,7 @@ TEST_F(LateRunWithReservesTest, AHelperThatIsDrainedGoesThoughTheOverloadLasts) 
 }
 
 TEST_F(LateRunWithReservesTest, NothingChangesWhereNothingWouldBeGained) {
+  reports_times = true;
   const std::int64_t version = context.placement.version;
   for (int round = 0; round < 20; ++round) {
     set_lag(round % 3 == 0 ? -8 : 100);
