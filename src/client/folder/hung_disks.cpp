@@ -93,9 +93,16 @@ class LeftBehind {
 
 // A read from each of the run's other disks, past the cache.
 Jobs try_others(const fs::path& data) {
+  // The parent may be on the storage that hangs, as an archive's is.
+  const auto folders = std::make_shared<std::vector<fs::path>>();
+  const auto listing = std::make_shared<Job>([folders, parent = data.parent_path()] {
+    std::error_code unlisted;
+    for (const fs::path& folder : fs::directory_iterator(parent, unlisted)) folders->push_back(folder);
+  });
+  std::thread(&Job::run, listing).detach();
+  if (!listing->ends_within(kOverdue)) return {};
   Jobs jobs;
-  std::error_code unlisted;
-  for (const fs::path& other : fs::directory_iterator(data.parent_path(), unlisted)) {
+  for (const fs::path& other : *folders) {
     if (other == data || LeftBehind::all().hangs(other)) continue;
     jobs[other] = std::make_shared<Job>([files = std::shared_ptr(open_files(other))] {
       files->evict(layout::kCurrent);

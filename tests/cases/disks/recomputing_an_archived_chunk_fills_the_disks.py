@@ -2,7 +2,8 @@
 is then damaged. `resume` cannot recompute it: it fills three nodes' disks in turn, and ends with status 1.
 
 Right (disks.md): "A damaged one is replaced from a node, or recomputed by `resume`". The control has disks
-that hold the whole past.
+that hold the whole past. It showed in 2 of 4 runs: the node may move chunks on in time for one attempt to get
+through.
 Cause: RestoredCopy::confirm (fork/restoration.cpp) stores every chunk from tick 0 on the target node, also
 those that are whole in the archive, and nothing waits for the offloader. A fork's PastWriter has
 store_in_archive.
