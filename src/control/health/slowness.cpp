@@ -41,7 +41,7 @@ bool Slowness::trails_in_saving(const Copy& copy, const Evidence& evidence) {
 // A copy that is more than the lead behind could not stand in for its twin unnoticed.
 bool Slowness::slower_than_twin(const Copy& copy, const Evidence& evidence) const {
   const auto& [own, twin, events, in_burst, is_movable, is_covered] = copy;
-  if (is_movable || twin.status == nullptr || own.status->computed < 0 ||
+  if (twin.status == nullptr || own.status->computed < 0 ||
       own.lag() <= std::max<Tick>(twin.lag(), 0) + allowed_lag_)
     return false;
   // Where all machines are short of time, each in turn seems the slowest, and moves only add to their work.
@@ -101,7 +101,9 @@ void Slowness::see(const Evidence& evidence) {
                           : copy.own.status->live && slower_than_before(copy, evidence, elapsed, charges);
     // A late run needs its second sender sooner.
     const Tick haste = slow && has_twins_ && is_late(copy.twin, evidence) ? kLongPatience / kTimeOut : 1;
-    charges.slow_for = std::clamp<Tick>(charges.slow_for + (slow ? haste * elapsed : -(elapsed + 1) / 2), 0,
+    // A cheap move has the first chance, but may find no place to go.
+    const Tick charged = has_twins_ && copy.is_movable ? (elapsed + 1) / 2 : haste * elapsed;
+    charges.slow_for = std::clamp<Tick>(charges.slow_for + (slow ? charged : -(elapsed + 1) / 2), 0,
                                         evidence.awaits_another ? 0 : patience_);
   }
 }
