@@ -98,3 +98,10 @@ The verdict for computing late stays for pinned modules, `--stay`, modules that 
 3. When no one machine can take all of a bad one's copies, they leave only for load. Groups that keep short loops whole could go to several.
 4. A machine's past ends with its node's process, and which machines turn bad together is known only within a run.
 5. Measure the helpers against plain leads, and delete them if they lose.
+
+## Two gaps that the gate's seeds showed
+
+- **Nowhere to go.** In seed 99000 one of three nodes became ten times slower. Its copies' twins were on both others, so no machine could take them all, and copies that can move cheaply were exempt from the verdict. Nothing moved.
+  They are now charged at half the rate, so the verdict falls after 4.5 s if no move has come. `--mode series --seed 1` had the same stall.
+- **A faster spare.** After a burst on sound machines, seed 0 of `--mode burst` moved three copies from a machine that needed 61% of its threads to one that would need 44%. A machine with room and without stalls now stays while its twins keep time.
+  Without that last condition, a late run kept a node that left its twin the only sender. Going by the machine's own copies did not hold either, since they were still catching up from the burst.

@@ -41,10 +41,16 @@ struct Situation {
     constexpr double kShortLoopMs = 6;
     return std::max(2 * lost, delay_ms / kShortLoopMs);
   }
+  // While the run keeps time, a faster spare would gain such a machine's copies nothing.
+  bool is_sound() const {
+    constexpr double kFewStalls = 0.1;
+    return load / (1 - lost) <= kFullLoad && stalls() <= kFewStalls && !trails();
+  }
+  bool trails() const { return trailing > 0.5; }
   std::string describe() const {
     return fmt::format("needs {:.0f}% of its threads, loses {:.0f}% of its time{}{}", 100 * load, 100 * lost,
                        delay_ms >= 0.05 ? fmt::format(", adds {:.1f} ms to a round trip", delay_ms) : "",
-                       trailing > 0.5 ? ", trails" : "");
+                       trails() ? ", trails" : "");
   }
 };
 
@@ -181,6 +187,10 @@ class Relief {
     });
     const double needed = least_gain(copies);
     if (copies.empty() || here.strain() <= needed) return false;
+    const auto twin_keeps_time = [&](CopyId copy) {
+      return detector_.lag(copy.module, twin_of(copy)) <= kBlockTicks;
+    };
+    if (here.is_sound() && std::ranges::all_of(copies, twin_keeps_time)) return false;
 
     std::pair<double, NodeId> best{-INFINITY, kNoNode};
     for (NodeId to = 0; to < run_.nodes.size(); ++to) {
