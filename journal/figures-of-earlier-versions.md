@@ -283,3 +283,22 @@ on a loaded machine. The smaller cluster is one of ten that run side by side (`-
 
 Memory **grows with the model**, since every node has all of it: about 1 kB for each link. So does the leader's work in a run that is late, or whose nodes have no [mirrors](../docs/internals/protocol.md#pairs).
 With `--fail leader`, no tick of the 1,000 nodes is late in simulated time, and the saved mark is at most 196 ticks back. The simulation does not charge for the leader's turns. With 600 nodes, the longest after a failure is 6.3 ms, which is about the input log's patience.
+
+## The full `lab` of 0.3.0, against 0.2.0
+
+The goals are at most 0.1% of ticks late for 5 minutes, with over 99.8% of the samples accepted, and a replay in 0.65. All three are **missed**.
+
+| | 0.3.0 | 0.2.0 |
+|---|---|---|
+| ticks late in one run of 5 minutes, % | 3.4 | 2.9 |
+| worst lateness, ms | 77 | 82 |
+| samples refused, % | 0.8 | 0.4 |
+| stolen from the rover's machine, % | 12 | 7 |
+| readable at p99.9, ms | 505 | 304 |
+| cores; machines | 97; 26 | 89; 22 |
+| messages a tick | 264 | 170 |
+| ticks late in three runs of 10 s, % | 15, 0, 0 | 0, 0, 0 |
+| time of their unpaced replays | 0.82, 0.70, 0.70 | 0.73, 0.78, 0.75 |
+
+Each record equalled a live reader's, and each of today's its replay's. Late ticks come in spells, while several machines stall at once, and lost time comes back at a quarter of a ms a tick.
+Refused samples follow the time that is stolen from the rover's own machine: 19% were refused when that was 38%. So give a robot a quiet one.

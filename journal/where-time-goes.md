@@ -53,3 +53,74 @@ One machine shows neither a host that steals time nor what a module's state cost
 1. Do the controller's measurements tell bad machines from good ones there, also while they are idle?
 2. How long does a move take at full size, and does it make ticks late?
 3. What do the moves and the cheaper region gain, each alone and together, in turn with 0.3.0?
+
+## With guests, the third disk, the new controller and short sums
+
+The third run of five minutes below, at 51e9b12c. `myelin report` gave every figure.
+
+| | measured | the limit |
+|---|---|---|
+| late ticks; the worst | 0.78%; 52 ms | none: seven to eleven good machines stood idle in the six longest spells |
+| the unpaced replay | 0.79 s a second | about 0.4 |
+| cores | 96 | about 40 |
+
+| phase | half | 90% | last |
+|---|---|---|---|
+| nodes have the run | 2.18 s | 2.20 s | 2.21 s |
+| nodes have built it | 2.35 s | 2.37 s | 2.39 s |
+| modules finish a typical tick | 8.3 ms early | 8.2 ms early | 8.0 ms early |
+| the slowest 1% | 6.9 ms early | 3.6 ms early | 1.8 ms early |
+| the slowest 0.1% | 16 ms late | 19 ms late | 21 ms late |
+
+A tick was readable after 38 ms, and the slowest 1% after 80. An actuator's value came 7.6 ms early, and the slowest 1% 1.9 ms early. Of 1,255 refused samples, 109 had reached some member in time.
+The longest gap was 21 ticks, so by the target's rule this run does not count, though its rover had 8% of its time stolen.
+
+| computing | sending | receiving | logs and jobs | disk | network and kernel | stolen | idle |
+|---|---|---|---|---|---|---|---|
+| 33% | 3.3% | 1.8% | 1.4% | 0.4% | 12% | 3.3% | 45% |
+
+A machine sent 8 packets a ms, or 7.6 MB/s, and wrote 11 MB/s. While the run lost time, its critical path waited for frames for 59% of it, computed for 30%, was stalled for 7% and waited for samples for 4%.
+
+**Why the last were last.** There were 32 spells, the longest of 470 ticks, and 82% of the late ticks were put down to a slower machine. In the six longest both twins lost 16 to 35% of their time. The spells of seconds are gone. What is left is shorter than a move,
+whose median was 1.4 s in each of the three runs, with 90 to 102 moves and 7 to 19 called off. So the next gains are a quicker move, and leaving a machine before its twin turns bad too.
+
+### Every run
+
+Set 1 was all Zen 4, on which a module's tick took 2 ms of thread time and a busy round trip 6 to 8 ms. Nothing kept pace. These had 60,000 ticks:
+
+| | s a second | cores | readable at p99.9, ms |
+|---|---|---|---|
+| 0.3.0 | 2.39 | 186 | 2,138 |
+| an early controller. It ran unpinned, since an idle node of 0.3.0 held the cores | 1.58 | 162 | 385 |
+| the same with short sums, pinned | 1.39 | 153 | 319 |
+
+Set 2 was Zen 5, wherever it was looked at. The runs are in their order, and the round trip's median was 2.2 to 2.9 ms.
+
+| | s | late, % | worst, ms | readable, ms | cores |
+|---|---|---|---|---|---|
+| a009b4dc, with no remembered past | 40 | 4.4 | 35 | 181 | 103 |
+| 0.3.0 | 60 | 0 | | 1,409 | 98 |
+| a009b4dc | 60 | 0.04 | 3 | 129 | 100 |
+| with `--stay` | 60 | 0.76 | 13 | 264 | 96 |
+| with `--full` | 60 | 2.1 | 65 | 136 | 98 |
+| with `--no-reserves`, and so no third disk | 60 | 0.56 | 16 | 331 | 98 |
+| 0.3.0, under a profiler | 20 | 0 | | 190 | 98 |
+| a009b4dc, under a profiler | 20 | 1.15 | 35 | 133 | 99 |
+| a009b4dc | 300 | 0.32 | 38 | 198 | 98 |
+| 0.3.0 | 300 | 6.2 | 391 | 408 | 100 |
+| a work tree from about a009b4dc | 300 | 2.0 | 32 | 127 | 101 |
+| 0.3.0 | 300 | 6.8 | 267 | 364 | 102 |
+| 51e9b12c | 300 | 0.78 | 52 | 108 | 96 |
+| 0.3.0 | 300 | OLD_LATE | OLD_WORST | OLD_READ | OLD_CORES |
+
+The second new run of five minutes was meant to try the [cautious controller](bad-weather.md), but its program was older than that change, which so has never run at full size.
+In that run and the third, all 40 modules equalled their replay. In the others only one module's record was compared, with its live reader's.
+`computed_once` was 0.002 to 0.005 in the long new runs, and 0.014 and 0.027 in the first two of 0.3.0.
+
+One short run of each lever only shows a direction. 0.3.0 had no late tick in both of its short runs, so moving may cost something in calm weather. Five minutes with `--arms stay_put` would tell.
+
+### Short sums gain nothing on Zen 5
+
+A module's tick took 1.02 ms of thread time in 0.3.0 and 1.03 now, in the two runs under the profiler. On one node, the adding loop had 32,000 samples and now 31,100, and drawing rose from 8,000 to 9,700.
+`engine_bench` on `region`, twice on each of four of those machines, took a median of 0.49 s a second in 0.3.0, 0.45 now, and 0.48 with the decoding spread among the adds. With seven at once it took 0.60, 0.54 and 0.62. Single runs differed by more than that.
+So the gain of 0.84 on Zen 3 and Ice Lake shrinks on the cores that the main job runs on, and is gone inside a node, where seven threads share each module.
