@@ -15,3 +15,17 @@
 `region` and both `lab` runs kept their digests, and the paced one had no late tick or sample. The microcircuit's spikes differ, since it has a fine step.
 
 Only the unpaced record's wait is worse beyond the range, by 4 ms. These runs do not show why, nor why `region` is quicker. [Numerics 4](numerics-4.md) has the cost to own cells and to set weights, which is far larger. Clusters in two zones were not timed here.
+
+## The reduced main job, with a node killed
+
+`benchmarks/failover.py lab --neurons 4000 --nodes 9 --threads 2 --failures 1 --faults kill --roles holder --link-delay 0.5+0.3`, in turn on an idle Zen 3. 4a5342b6 has the fixes and also guests, the third disk and the trace, so their costs are not apart.
+
+| | 0.3.0 | 4a5342b6 |
+|---|---|---|
+| late ticks | 0, 0, 0 | 0, 0, 0 |
+| the reader's wait at the kill, s | 0.17, 0.19, 0.18 | 0.09, 0.12, 0.13 |
+| two copies again, s | 1.00, 0.97, 0.96 | 1.02, 0.98, 0.96 |
+| the replay of about 13,200 ticks, s | 2.98, 2.99, 3.00 | 2.84, 2.86, 2.82 |
+| core-seconds of the whole script | 207, 209, 203 | 215, 199, 200 |
+
+Every record equalled its reader's and its replay's.

@@ -111,7 +111,7 @@ Set 2 was Zen 5, wherever it was looked at. The runs are in their order, and the
 | a work tree from about a009b4dc | 300 | 2.0 | 32 | 127 | 101 |
 | 0.3.0 | 300 | 6.8 | 267 | 364 | 102 |
 | 51e9b12c | 300 | 0.78 | 52 | 108 | 96 |
-| 0.3.0 | 300 | OLD_LATE | OLD_WORST | OLD_READ | OLD_CORES |
+| 0.3.0 | 300 | 11.4 | 1,313 | 379 | 100 |
 
 The second new run of five minutes was meant to try the [cautious controller](bad-weather.md), but its program was older than that change, which so has never run at full size.
 In that run and the third, all 40 modules equalled their replay. In the others only one module's record was compared, with its live reader's.
