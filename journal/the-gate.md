@@ -67,3 +67,13 @@ A disk's `needed_pages` now always has the newest checkpoint's, and a disk that 
   So "never" is not shown. `make test PYTEST_JOBS=40` looks for the next.
 - About 50 cases in `cells`, `files`, `outside` and `steps` use no clock and no cluster, and could be admitted. A round of them takes 320 s of one core, which was too much for 50 rounds beside the other work.
 - The mended losses in `tests/cases` mostly have no test in `make test` yet.
+
+## A hand-over that outlasted its run
+
+`test_a_stored_run_follows_zones_that_are_named_later` failed once, at a load of over 100, and then passed every one of its repeats at a load of about 50. It is not traced. The resumed run had ended within 0.05 s, and one module kept four holders, in zones a, a, b and c, for as long as the test waited.
+So no copy was lacking, but the two in zone a were never released. It is not known whether that is new with guests.
+
+## One run of `make test-races`
+
+At 51e9b12c, under a load of 30 to 90: 262 passed, 11 failed as expected and 5 passed unexpectedly. `ros_busy_topics_starve_those_listed_after_them` missed its trigger.
+`slow_verdict_keeps_two_zones_apart_beside_a_cut_link` could not be set up, since its slow node got no verdict within 40 s. Copies that can move cheaply were then [exempt from it](bad-weather.md#two-gaps-that-the-gates-seeds-showed), and the script held in one run after that was mended.
