@@ -68,10 +68,11 @@ A disk's `needed_pages` now always has the newest checkpoint's, and a disk that 
 - About 50 cases in `cells`, `files`, `outside` and `steps` use no clock and no cluster, and could be admitted. A round of them takes 320 s of one core, which was too much for 50 rounds beside the other work.
 - The mended losses in `tests/cases` mostly have no test in `make test` yet.
 
-## A hand-over that outlasted its run
+## Four holders of one module
 
-`test_a_stored_run_follows_zones_that_are_named_later` failed once, at a load of over 100, and then passed every one of its repeats at a load of about 50. It is not traced. The resumed run had ended within 0.05 s, and one module kept four holders, in zones a, a, b and c, for as long as the test waited.
-So no copy was lacking, but the two in zone a were never released. It is not known whether that is new with guests.
+`test_a_stored_run_follows_zones_that_are_named_later` failed once at a load of over 100, and hung in 4 of 24 repeats. `status` showed four holders of one module, which I took for a hand-over that the run's end had cut short.
+In fact the planner had cut that module in two, by its measured cost, and each part had two holders in two zones. The test counted by module, and now counts by part.
+Why a module of 32 cells is worth cutting is still to be asked: the planner now leaves more headroom, and a trial on a busy machine overrates it.
 
 ## One run of `make test-races`
 

@@ -67,11 +67,16 @@ class ZonedCluster(Cluster):
     def until_spread(self):
         """The members are in as many zones as there are, and each module has two holders in two."""
 
+        def held(node):
+            """The planner may cut a module into parts, each with holders of its own."""
+            parts = node.get("parts", [])
+            return {*parts, *(set(node["modules"]) - {part.partition("[")[0] for part in parts})}
+
         def is_spread(status):
             nodes = list(zip(self.zones, status["nodes"], strict=True))
             seats = {zone for zone, node in nodes if "input_log" in node["roles"]}
-            modules = {module for _, node in nodes for module in node["modules"]}
-            holders = [[zone for zone, node in nodes if module in node["modules"]] for module in modules]
+            modules = {module for _, node in nodes for module in held(node)}
+            holders = [[zone for zone, node in nodes if module in held(node)] for module in modules]
             return (
                 not status["degraded"]
                 and len(seats) == min(3, len(set(self.zones)))
