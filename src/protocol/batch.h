@@ -19,6 +19,9 @@ constexpr Tick batch_ticks(Tick reach) { return std::clamp<Tick>(2 * reach / 3, 
 // to three departures in every three ticks, and gains all three.
 inline constexpr Tick kTimetableTicks = 3;
 
+// A relay sends a frame on with its next departure, so a link needs this reach to go through one.
+inline constexpr Tick kRelayedReach = 2 * kTimetableTicks;
+
 // When a feed's frames are due.
 struct Cadence {
   Tick batch = 1;  // the most ticks that are unsent by then
@@ -41,10 +44,18 @@ inline double heavy_cores(std::vector<double> work) {
   return std::max(kLeast, work.empty() ? 0 : kFarAbove * work[(work.size() - 1) / 2]);
 }
 
-// `one_way_ms` and `departures` are as in Plan. The link is `heavy` if either end is.
-inline Cadence cadence_of(const Link& link, double one_way_ms, Tick departures, bool heavy = false) {
+// On the way to a relay, a link spends at most half of its reach on waiting.
+constexpr Cadence cadence_to_relay(Tick reach) {
+  return {std::max(kTimetableTicks, round_down(std::min(reach / 2, kLongestBatch), kTimetableTicks)), true};
+}
+
+// `one_way_ms`, `departures` and `relayed` are as in Plan. The link is `heavy` if either end is.
+inline Cadence cadence_of(const Link& link, double one_way_ms, Tick departures, bool heavy = false,
+                          bool relayed = false) {
   if (heavy && link.reach <= kTimetableTicks) return {};
   if (link.reach == kTimetableTicks) return {kTimetableTicks + 1 - departures, true};
+  if (relayed && !heavy && link.reach > kTimetableTicks && link.reach < kRelayedReach)
+    return {kTimetableTicks, true};
   const Tick most = batch_ticks(link.reach);
   if (link.reach_back == 0) return {most};
   // The loop with the link back may not afford the wait on a network so slow.

@@ -252,6 +252,8 @@ void check_feeds(const Blueprint& run, const Message& message, bool from_client)
     for (const msg::Want& want : subscribe->wants) {
       MYELIN_WELL_FORMED(want.feed < run.feeds.size() && want.from >= msg::kCancel && want.from <= kMaxTick);
       MYELIN_WELL_FORMED(from_client == (run.feeds[want.feed].kind == Feed::Kind::kActuator));
+      MYELIN_WELL_FORMED(want.leg == msg::Leg::kDirect || (want.leg <= msg::Leg::kFromRelay &&
+                                                           run.feeds[want.feed].kind == Feed::Kind::kLink));
     }
     return;
   }

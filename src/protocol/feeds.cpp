@@ -26,14 +26,15 @@ Feeds::Feeds(const Model& model, const Wiring& wiring, const Plan& plan) : into_
   for (const Link& link : wiring.links) {
     const double cores = plan.work.empty() ? 0 : std::max(plan.work[link.source], plan.work[link.target]);
     into_[link.target].push_back(feeds_.size());
-    feeds_.push_back({.kind = Feed::Kind::kLink,
-                      .index = static_cast<LinkId>(feeds_.size()),
-                      .source = link.source,
-                      .target = link.target,
-                      .reach = link.reach,
-                      .cadence = cadence_of(link, plan.one_way_ms, plan.departures, cores >= heavy),
-                      .width = spike_width(model.module_of(link.source)),
-                      .senders = spike_ranges(link.senders, link.source_steps)});
+    feeds_.push_back(
+        {.kind = Feed::Kind::kLink,
+         .index = static_cast<LinkId>(feeds_.size()),
+         .source = link.source,
+         .target = link.target,
+         .reach = link.reach,
+         .cadence = cadence_of(link, plan.one_way_ms, plan.departures, cores >= heavy, plan.relayed),
+         .width = spike_width(model.module_of(link.source)),
+         .senders = spike_ranges(link.senders, link.source_steps)});
   }
   for (std::uint32_t index = 0; const Sensor& sensor : model.sensors) {
     first_of_sensor_.push_back(feeds_.size());

@@ -85,10 +85,15 @@ namespace msg {
 inline constexpr Tick kFromNow = -1;
 inline constexpr Tick kCancel = -2;
 
+// Which part of a link's way a subscription is. See routes.h.
+enum class Leg : std::uint8_t { kDirect, kToRelay, kFromRelay };
+
 struct Want {
   FeedId feed = 0;
   Tick from = 0;  // or kFromNow, or kCancel. Ticks well behind the saved mark are skipped: read the record.
-  MYELIN_FIELDS(feed, from)
+  Leg leg = Leg::kDirect;
+  static constexpr std::size_t kFixedFields = 2;
+  MYELIN_FIELDS(feed, from, leg)
 };
 
 // A subscription stands until it is cancelled, or the sender restarts or stops computing the feed.

@@ -62,8 +62,10 @@ struct Plan {
   double one_way_ms = 0;         // between two usual nodes, which decides the links' batches
   std::uint32_t departures = 3;  // in every three ticks, of the links that are sent by a timetable
   bool crowded = false;          // with messages, so a departure waits even for a module that lacks inputs
+  bool relayed = false;          // long links ride on the messages of short ones: see routes.h
+  bool one_sided = false;        // while all is well, a node hears only the copies of its own side
   static constexpr std::size_t kFixedFields = 5;
-  MYELIN_FIELDS(homes, work, members, bytes, one_way_ms, departures, crowded)
+  MYELIN_FIELDS(homes, work, members, bytes, one_way_ms, departures, crowded, relayed, one_sided)
 };
 
 }  // namespace myelin
