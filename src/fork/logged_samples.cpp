@@ -1,17 +1,6 @@
 #include "fork/logged_samples.h"
 
-#include "control/input_log/ledger.h"
-
 namespace myelin {
-
-LoggedSamples::LoggedSamples(const Setup& run, const std::vector<std::uint32_t>& sensors, Tick tick)
-    : run_(run) {
-  for (const std::uint32_t sensor : sensors) {
-    Track& ticks = feeds_[sensor].ticks;
-    ticks.reset(tick - run.model.sensors[sensor].delay);
-    while (ticks.to() < run.options.first_tick) ticks.push({});
-  }
-}
 
 void LoggedSamples::read_from(StreamReader reader) {
   stream_.reset();
@@ -29,22 +18,8 @@ Entry LoggedSamples::next_entry() {
 }
 
 void LoggedSamples::cover(Tick from, Tick to) {
-  for (auto& [sensor, wanted] : feeds_) {
-    const Tick delay = run_.model.sensors[sensor].delay;
-    wanted.ticks.drop_before(from - delay);
-    while (wanted.ticks.to() < to - delay) {
-      const Entry entry = next_entry();
-      const auto* seal = std::get_if<entry::Seal>(&entry);
-      if (seal == nullptr || !feeds_.contains(seal->sensor)) continue;
-      SensorFeed& feed = feeds_[seal->sensor];
-      Raster sealed(seal->from);
-      run_.model.sensors[seal->sensor].takes_interventions()
-          ? InterventionBook::feed(*seal, feed.waiting, sealed)
-          : feed_samples(*seal, sealed);
-      MYELIN_WELL_FORMED(seal->from <= feed.ticks.to());
-      feed.ticks.extend(sealed);
-    }
-  }
+  drop_before(from);
+  while (!reach(to)) take(next_entry());
 }
 
 }  // namespace myelin

@@ -1,33 +1,23 @@
-// The input log as modules take it in: a feed for each sensor.
+// Reads the input log's samples for modules that are computed in this process.
 #pragma once
 
 #include "client/stream_reader.h"
-#include "control/input_log/intervention_book.h"
-#include "realtime/track.h"
+#include "retrace/sample_feeds.h"
 
 namespace myelin {
 
-class LoggedSamples {
+class LoggedSamples : public SampleFeeds {
  public:
-  // Keeps only what ticks from `tick` on need of those sensors. `run` must outlive this.
-  LoggedSamples(const Setup& run, const std::vector<std::uint32_t>& sensors, Tick tick);
+  using SampleFeeds::SampleFeeds;
 
   // Later entries come from this reader, whose run has saved the ticks that will be asked for.
   void read_from(StreamReader reader);
   // Makes the feeds hold what ticks [from, to) take in. Throws RunError.
   void cover(Tick from, Tick to);
-  const Track& feed(std::uint32_t sensor) const { return feeds_.at(sensor).ticks; }
 
  private:
-  struct SensorFeed {
-    Track ticks;
-    InterventionBook::Waiting waiting;
-  };
-
   Entry next_entry();
 
-  const Setup& run_;
-  std::map<std::uint32_t, SensorFeed> feeds_;
   std::optional<StreamReader> reader_;
   StreamReader::Handle stream_;
   ItemRange piece_;

@@ -1,20 +1,11 @@
 // Brings some of a run's modules to a saved tick in this process, from the latest state that its disks have.
-// Other modules' spikes come from the record, so only those with unrecorded senders are computed as well.
 #pragma once
-
-#include <functional>
-#include <map>
 
 #include "client/block_reader.h"
 #include "fork/logged_samples.h"
-#include "realtime/stepper.h"
-#include "store/snapshots.h"
+#include "retrace/module_group.h"
 
 namespace myelin {
-
-// What has to be computed for those parts, in order.
-std::vector<ModuleId> with_unrecorded_senders(const Model& model, const Wiring& wiring,
-                                              std::span<const ModuleId> parts);
 
 class Recomputation {
  public:
@@ -35,25 +26,18 @@ class Recomputation {
   void retrace(const StreamReader& record, Tick saved, const std::function<bool()>& interrupted,
                const std::function<void(Tick reached)>& take);
 
-  Stepper& stepper(ModuleId part) { return *steppers_.at(part); }
-  const Engine& engine(ModuleId part) const { return steppers_.at(part)->engine(); }
+  Stepper& stepper(ModuleId part) { return group_.stepper(part); }
+  const Engine& engine(ModuleId part) const { return group_.stepper(part).engine(); }
 
  private:
-  void hear(const BlockRow& row, std::span<const ModuleId> parts, Tick to);
   void step_to(Tick tick);
-  void step(ModuleId part);
-  void close_block(ModuleId part, Digest saved);
 
   const RunFolder run_;
   const std::shared_ptr<const Blueprint> blueprint_;
-  const std::vector<ModuleId> computed_;  // ascending
-  Serial serial_;
   Parallel& parallel_;
-  std::map<ModuleId, std::unique_ptr<Stepper>> steppers_;
-  std::map<ModuleId, Track> spikes_;  // of those parts, and of all that send to them
+  ModuleGroup group_;
   std::optional<LoggedSamples> samples_;
-  Tick tick_ = -1;
-  Tick read_ = 0;  // how far the record is in `spikes_`
+  Tick read_ = 0;  // how far the group has heard the record
 };
 
 }  // namespace myelin

@@ -11,6 +11,7 @@
 #include "fork/recomputation.h"
 #include "model/list_pieces.h"
 #include "platform/posix/compute_pool.h"
+#include "retrace/retraced_tail.h"
 #include "store/chunks.h"
 
 namespace myelin {
@@ -20,8 +21,7 @@ namespace {
 class SavedMarks {
  public:
   SavedMarks(const RunOptions& options, const ParentRecord& record)
-      : inherited_(round_down(options.forked_at.value_or(0), kBlockTicks)),
-        next_chunk_(record.read(kLogStream, 0, record.progress.entries)) {}
+      : options_(options), next_chunk_(record.read(kLogStream, 0, record.progress.entries)) {}
 
   // The latest one by that tick, unless an earlier call has given it.
   std::optional<entry::Save> take(Tick tick) {
@@ -35,65 +35,52 @@ class SavedMarks {
     for (std::vector<Bytes> items; ahead_.empty() && !(items = next_chunk_()).empty();) {
       for (const Bytes& item : items) {
         Entry entry = decode_entry(item);
-        auto* save = std::get_if<entry::Save>(&entry);
-        // A parent in lock-step saved within blocks, and a fork may not have the digests of those ticks.
-        if (save != nullptr && (save->to >= inherited_ || save->to % kBlockTicks == 0))
+        if (entry::Save* save = checkable_save(options_, entry))
           ahead_.push_back({.to = save->to, .digests = std::move(save->digests)});
       }
     }
     return !ahead_.empty();
   }
 
-  const Tick inherited_;
+  const RunOptions& options_;
   const ParentRecord::NextChunk next_chunk_;
   std::deque<entry::Save> ahead_;
 };
 
-// Does with a part's blocks what a holder would have done.
+// Gives a node all that a holder of the part would have.
 class RestoredCopy {
  public:
   RestoredCopy(const Setup& run, ModuleId part, Tick saved, NodeDisk& disk)
       : run_(run), part_(part), saved_(saved), disk_(disk) {}
 
   void take(Stepper& stepper) {
-    Block& block = *stepper.block;
-    block.lateness_us.assign(kBlockTicks, kUntimed);
-    tail_.extend(std::move(stepper.block));
-    if (stepper.checkpoint) tail_.add(std::exchange(stepper.checkpoint, nullptr));
+    retraced_.take(stepper);
     if (stepper.page) store_page(*std::exchange(stepper.page, nullptr), stepper.engine().learnt().bytes());
   }
 
   void confirm(const entry::Save& save) {
-    if (!tail_.matches({save.to, save.digests.at(part_)})) {
-      throw RunError(fmt::format("module {} differs from its saved digests in ticks {} to {}",
-                                 run_.model.part_name(part_), confirmed_, save.to - 1));
-    }
-    confirmed_ = save.to;
-    for (; archived_ + kChunkTicks <= confirmed_; archived_ += kChunkTicks) {
-      archive::PutChunk chunk{part_, archived_};
-      for (const BlockPtr& block : tail_.blocks(archived_, confirmed_)) chunk.items.push_back(block->record);
+    auto [chunks, snapshots] = retraced_.confirm({save.to, save.digests.at(part_)});
+    for (const std::vector<BlockPtr>& blocks : chunks) {
+      archive::PutChunk chunk{part_, blocks.front()->from};
+      for (const BlockPtr& block : blocks) chunk.items.push_back(block->record);
       if (!archive_stands_in(chunk)) store_in_portions(std::move(chunk));
     }
-    const std::vector<Tick>& snapshots = run_.options.snapshots;
-    for (; snapshot_ < snapshots.size() && snapshots[snapshot_] <= confirmed_; ++snapshot_) {
-      if (auto kept = snapshot_to_keep(run_.options, tail_, snapshot_))
-        store(archive::PutSnapshot{snapshot_, std::move(*kept)});
-    }
-    tail_.prune(confirmed_ - kLongestReach, archived_);
+    for (auto& [number, snapshot] : snapshots) store(archive::PutSnapshot{number, std::move(snapshot)});
   }
 
   // The tail comes last, since a node that has it counts on the rest.
   void finish() {
-    if (confirmed_ < saved_)
+    if (retraced_.confirmed() < saved_)
       throw RunError("the nodes that answer have less of the input log than the run saved");
     for (std::uint32_t piece = 0; piece < list_pieces(run_, part_); ++piece) {
       const Bytes rows = encode(cut_piece(run_.model, run_.model.part(part_).module, piece));
       store(archive::PutPage{{FileId::Kind::kList, part_, piece}, list_file(rows, run_.id, part_, piece)});
     }
     if (saved_ == run_.options.first_tick) return;
-    Snapshot tail{tail_.checkpoints().front()};
-    for (Tick tick = tail_.start(); tick < tail_.reach(); tick += kBlockTicks)
-      tail.blocks.push_back(tail_.block_at(tick));
+    const Tail& whole = retraced_.tail();
+    Snapshot tail{whole.checkpoints().front()};
+    for (Tick tick = whole.start(); tick < whole.reach(); tick += kBlockTicks)
+      tail.blocks.push_back(whole.block_at(tick));
     store_in_portions(archive::PutTail{std::move(tail)});
   }
 
@@ -131,10 +118,7 @@ class RestoredCopy {
   const ModuleId part_;
   const Tick saved_;
   NodeDisk& disk_;
-  Tail tail_ = Tail::at_first_tick(part_, run_.options.first_tick);
-  Tick confirmed_ = tail_.start();
-  Tick archived_ = tail_.start();
-  std::uint32_t snapshot_ = 0;  // the next
+  RetracedTail retraced_{run_, part_, run_.options.first_tick};
   bool asks_archive_ = run_.options.archive_replicated;
 };
 
