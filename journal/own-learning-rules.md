@@ -48,7 +48,7 @@ A tester found both. The comparison with Brian2 had missed them.
 
 - `49 % 49` was 49, and `3 / 10 <= 0.3` false, since a division by a constant was compiled as a product with its reciprocal. That is gone.
   Keeping it wherever no floor or comparison follows would not do: a quotient may be stored, and compared at a later spike. What the divisions cost was not timed.
-  The differential equations of own cells have the same flaw. It is still open, since stored runs depend on their bits.
+  The differential equations of own cells had the same flaw. From numerics 4 they divide under a floor or a comparison, and keep the product elsewhere: a slope is only ever added up, and the product is as near as its other roundings.
 - `sin(2*pi*40*t/1000)` was 0.035 off after an hour, and failed the run after 66 minutes. A cell's `t` is one number for all, whose sine is taken in double precision.
   A rule's differs between lanes, so it met the interpreter's sine of a float. A rule now takes whole turns off each angle first. Doing that in the interpreter would have changed the bits of own cells.
 

@@ -151,17 +151,26 @@ class Trials:
         self._loaded = None if model is None else in_thread(lambda: _Loaded(model))
         self._variants = [None] if variants is None else variants
         self._stepped: list[tuple[_Plan, Trial, Any]] | None = None
+        self._ended: list[TrialResult] = []  # the first of those
+        self._interrupted = False
 
     def __iter__(self) -> Iterator[TrialResult]:
         if self._stepped is None:
             return self._run_all()
-        stepped, self._stepped = self._stepped, None
-        return iter([trial._finish(plan.variant, value) for plan, trial, value in stepped])
+        self._check_whole()
+        for plan, trial, value in self._stepped[len(self._ended) :]:
+            self._ended.append(trial._finish(plan.variant, value))
+        return iter(self._ended)
+
+    def _check_whole(self) -> None:
+        if self._interrupted:
+            raise RunError("a step of these trials was interrupted: make them anew")
 
     def step(self, n: int, samples: Mapping[str, Any] | None = None) -> Values:
         """Takes all trials `n` ticks further. A sensor has a row for each trial, and so has each actuator."""
         if self._stepped is None:
             self._stepped = self._begin_all()
+        self._check_whole()
         trials = [trial for _, trial, _ in self._stepped]
         rows = dict(samples or {})
         for name, each in rows.items():
@@ -184,7 +193,7 @@ class Trials:
                 return list(pool.map(lambda trial: trial._run_until(end), trials))
             except KeyboardInterrupt:
                 trials[0]._stop.set()
-                self._stepped = None
+                self._interrupted = True
                 raise
 
     def _plans(self) -> Iterator[_Plan]:

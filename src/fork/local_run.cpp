@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <chrono>
+#include <cmath>
 
 #include "base/errors.h"
 #include "model/wording.h"
@@ -135,7 +136,17 @@ void LocalRun::for_each_learnt(std::uint32_t projection, const VisitSynapses& vi
   if (!spec.learns())
     throw InputError(
         fmt::format("projection {} does not learn: the model's synapses() has its weights", projection));
-  for_each_sorted_synapse(*modules_.engine(spec.to.module), spec, projection, visit);
+  // The engine would notice only at the synapse's next visit, which may lie past the trial's end.
+  for_each_sorted_synapse(
+      *modules_.engine(spec.to.module), spec, projection, [&](std::span<const Synapse> some) {
+        if (!std::ranges::all_of(some, [](const Synapse& each) { return std::isfinite(each.weight); })) {
+          throw RunError(
+              fmt::format("the variable w had become NaN or infinite by tick {}, in projection {}. Check its "
+                          "equations and parameters",
+                          tick(), projection));
+        }
+        visit(some);
+      });
 }
 
 }  // namespace myelin

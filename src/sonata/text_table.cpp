@@ -46,17 +46,23 @@ std::size_t index_columns(const std::vector<std::string>& header) {
   return std::count(first_name, header.end(), "") == 0 ? first_name - header.begin() : 0;
 }
 
+enum class Index : std::uint8_t { kNone, kInEveryRow, kUnclear };
+
 // pandas gives every row its index. Without that, the header merely begins with spaces.
-bool all_rows_have_index(const std::filesystem::path& file, std::size_t columns) {
+Index index_in_rows(const std::filesystem::path& file, std::size_t columns, std::size_t unnamed) {
   std::ifstream in(file);
   bool past_header = false;
+  Index index = Index::kNone;
   for (std::string buffer(kLongestLine, '\0'); in.getline(buffer.data(), kLongestLine);) {
     const auto fields = fields_of(std::string_view(buffer).substr(0, buffer.find('\0')));
     if (!fields || std::ranges::all_of(*fields, &std::string::empty)) continue;
-    if (std::exchange(past_header, true) && (fields->size() != columns || fields->front().empty()))
-      return false;
+    if (!std::exchange(past_header, true)) continue;
+    if (fields->size() != columns || fields->front().empty()) return Index::kNone;
+    // Its empty fields may be spare spaces, after which the first is a value.
+    if (std::cmp_not_equal(std::ranges::count(*fields, ""), unnamed)) index = Index::kInEveryRow;
+    if (index == Index::kNone) index = Index::kUnclear;
   }
-  return true;
+  return index;
 }
 
 Record record_of(const std::vector<std::string>& names, const std::vector<std::string>& fields) {
@@ -90,7 +96,13 @@ void read_records(const std::filesystem::path& file, const std::vector<std::stri
     if (!fields) throw refusal("a quotation mark is misplaced or never closed");
     if (names.empty()) {
       unnamed = index_columns(*fields);
-      if (unnamed > 0 && !all_rows_have_index(file, fields->size())) unnamed = 0;
+      const Index index = unnamed > 0 ? index_in_rows(file, fields->size(), unnamed) : Index::kNone;
+      if (index == Index::kUnclear) {
+        throw refusal(
+            "the first column may be an index without a name, or the spaces may be spare ones: save it "
+            "with index=False, or remove them");
+      }
+      if (index == Index::kNone) unnamed = 0;
     } else if (fields->size() == unnamed + names.size() && !fields->front().empty()) {
       fields->erase(fields->begin(), fields->begin() + static_cast<std::ptrdiff_t>(unnamed));
     }

@@ -188,6 +188,32 @@ def test_a_refused_step_of_all_trials_has_changed_none():
     assert_equal(batch.step(50)["wheels"], other.step(50)["wheels"])
 
 
+def test_stepped_trials_give_the_same_results_again_and_take_no_further_step():
+    batch = myelin.trials(brain(), 50, seeds=[1, 2])
+    batch.step(20, {"light": [[900, 900], [1, 1]]})
+    first = list(batch)
+    assert [len(each.actuators["wheels"]) for each in first] == [20, 20]
+    assert list(batch) == first
+    with pytest.raises(myelin.RunError, match="the trial is over"):
+        batch.step(1)
+
+
+def test_a_weight_that_became_nan_in_the_last_tick_is_an_error():
+    model = myelin.Model()
+    module = model.module("m")
+    source = module.population("in", 1, "SpikeSourceArray", params={"spike_ticks": [[4]]})
+    rule = model.synapse("root", "", on_pre="post += 1; w = sqrt(-w)")
+    target = module.population("out", 1, "IF_curr_delta")
+    model.project(source, target, myelin.all_to_all(), weight=1, delay=1, plasticity=rule)
+
+    def weights(trial):
+        trial.step(6)
+        return trial.synapses(0)
+
+    with pytest.raises(myelin.RunError, match="w had become NaN or infinite by tick 6"):
+        list(myelin.trials(model, 6, variants=[weights]))
+
+
 def test_the_manuals_examples_run_in_order(capsys):
     blocks = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/guide/trials.md").read_text(), re.S)
     names = {}

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 import quantities as pq
 from lazyarray import larray
+from pyNN.connectors import FromListConnector
 from pyNN.core import IndexBasedExpression
 from pyNN.parameters import Sequence
 from pynn_helpers import cells_of, fresh_network, synapses, trains, voltage  # noqa: F401
@@ -94,6 +95,12 @@ def test_pynn_converts_the_values_of_synapses():
     assert synapses(listed) == synapses(computed) == [pytest.approx((0, 0, 0.5, 2))]
     listed.set(weight=[250] * pq.pA, delay=FiveMs())
     assert synapses(listed) == [pytest.approx((0, 0, 0.25, 5))]
+
+
+def test_pynns_own_list_connector_converts_units_too():
+    cells = cells_of(1)
+    connector = FromListConnector(conn_list=[(0, 0, 500 * pq.pA, 0.002 * pq.s)])
+    assert synapses(sim.Projection(cells, cells, connector)) == [pytest.approx((0, 0, 0.5, 2))]
 
 
 class TenMs:

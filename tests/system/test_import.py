@@ -495,6 +495,13 @@ def test_a_space_before_the_header_shifts_no_spike(myelin, circuit):
     assert array_of(myelin, model["module"][0]["population"][0]["params"]["spike_ticks"]) == [1, 4.9, 1, 6.9]
 
 
+def test_a_table_that_reads_with_and_without_an_index_is_refused(myelin, circuit):
+    small(circuit)
+    (circuit.folder / "spikes.csv").write_text(" timestamps node_ids weight\n5.0 1 0 \n7.0 1 0 \n")
+    circuit.input("trains", "spikes", "csv", "in", input_file="spikes.csv")
+    assert "spikes.csv:1: the first column may be an index" in refusal(myelin, circuit.write())
+
+
 def test_an_edge_takes_false_as_text_and_nan_as_no_value(myelin, circuit):
     small(circuit, dynamics_params={"weight": 2000, "delay": 9})
     with circuit.open("in_to_v1") as file:

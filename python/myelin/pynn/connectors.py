@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from pyNN import connectors
 
-from .units import plain
+from .units import takes_units
 
 
 class AllToAllConnector(connectors.AllToAllConnector):
@@ -47,9 +47,9 @@ class DisplacementDependentProbabilityConnector(connectors.DisplacementDependent
         connectors.IndexBasedProbabilityConnector.__init__(self, expression, *arguments, **keywords)
 
 
-class FromListConnector(connectors.FromListConnector):
-    def __init__(self, conn_list: Any, *arguments: Any, **keywords: Any) -> None:
-        super().__init__(plain(conn_list), *arguments, **keywords)
+# PyNN's own constructor drops units without a trace, and scripts take the class from there too.
+FromListConnector = connectors.FromListConnector
+FromListConnector.__init__ = takes_units(FromListConnector.__init__)
 
 
 class FromFileConnector(connectors.FromFileConnector):

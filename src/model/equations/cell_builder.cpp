@@ -95,6 +95,12 @@ void CellBuilder::check_size(std::string_view where) const {
 void CellBuilder::check_flags(const Statement& statement) const {
   if (!statement.driven.empty() && subject_ == Subject::kCell)
     throw TextError(statement.driven, fmt::format("only a synapse's equation can be {}", statement.driven));
+  if (statement.driven == "clock-driven") {
+    throw TextError(
+        statement.driven,
+        "a spike finds each variable as it is at that moment, and Brian2's clock-driven ones are a step "
+        "ahead of that. Leave the remark out");
+  }
   if (statement.unless_refractory.empty()) return;
   if (subject_ == Subject::kSynapse)
     throw TextError(statement.unless_refractory, "a synapse is never refractory");

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <set>
 
 #include "model/wording.h"
 
@@ -19,7 +21,7 @@ class Equations {
 
   std::size_t node_visits(std::size_t row);
   std::optional<std::string> misfit(std::size_t row);
-  Increments integrate(double step, Value refractory);
+  Increments integrate(double step, Value refractory, std::uint32_t numerics);
 
  private:
   // The factors of some leaves, and what is left.
@@ -42,6 +44,8 @@ class Equations {
   std::optional<std::string> noise_misfit(std::size_t row);
 
   Value unless_refractory(std::size_t row, Value value) const;
+  // The floors and comparisons in it, which turn a last bit into a whole step.
+  std::vector<NodeIndex> jumps_in(Value root) const;
   Value shifted(Value root, const Values& by, double time);
   Values euler(const Values& by, double time);
   Values exponential_euler();
@@ -53,6 +57,7 @@ class Equations {
   Value zero_;
   double step_ = 1;
   Value refractory_;
+  std::uint32_t numerics_ = 0;
   std::size_t standing_alone_ = 0;  // the first so many rows are known to
 };
 
@@ -136,14 +141,35 @@ Value Equations::unless_refractory(std::size_t row, Value value) const {
   return cell_.variables[row].unless_refractory ? if_else(refractory_, zero_, value) : value;
 }
 
+std::vector<NodeIndex> Equations::jumps_in(Value root) const {
+  std::vector<NodeIndex> jumps = graph_.needed_by({&root.id, 1});
+  std::erase_if(jumps, [&](NodeIndex id) {
+    const Op op = graph_.nodes()[id].op;
+    return op != Op::kFloor && !is_condition(op);
+  });
+  return jumps;
+}
+
 // The expression at other values of the variables and of the time, with this step's draws for its noise.
 Value Equations::shifted(Value root, const Values& by, double time) {
-  return rewritten(root, [&](Value part) {
+  const auto shift = [&](Value part) {
     const Node node = part.node();
     if (node.op == Op::kVariable) return part + by[node.index];
     if (node.op == Op::kTime) return part + time;
-    if (node.op == Op::kNoise) return standard_normal(graph_, node.index) * (1 / std::sqrt(step_));
-    if (node.op != Op::kDivide || part.is_constant() || !graph_.at(node.operands[1]).is_constant())
+    return node.op == Op::kNoise ? standard_normal(graph_, node.index) * (1 / std::sqrt(step_)) : part;
+  };
+  std::vector<NodeIndex> jumps = numerics_ >= 4 ? jumps_in(root) : std::vector<NodeIndex>();
+  std::vector<NodeIndex*> roots(jumps.size());
+  std::iota(roots.begin(), roots.end(), jumps.data());
+  std::set<NodeIndex> under_a_jump;
+  rewrite(graph_, roots, [&](Value part) {
+    under_a_jump.insert(part.id);
+    return shift(part);
+  });
+  return rewritten(root, [&](Value part) {
+    const Node node = part.node();
+    if (node.op != Op::kDivide) return shift(part);
+    if (part.is_constant() || !graph_.at(node.operands[1]).is_constant() || under_a_jump.contains(part.id))
       return part;
     // Dividing takes many times as long.
     const Value dividend = graph_.at(node.operands[0]);
@@ -223,7 +249,8 @@ Values Equations::exact(bool refractory, std::vector<LinearSystem>& systems) {
   });
 }
 
-Increments Equations::integrate(double step, Value refractory) {
+Increments Equations::integrate(double step, Value refractory, std::uint32_t numerics) {
+  numerics_ = numerics;
   step_ = step;
   refractory_ = refractory;
   if (cell_.method == Method::kExponentialEuler) return {exponential_euler()};
@@ -282,8 +309,9 @@ std::size_t visits_to_fit(const OwnCell& cell) {
   return visits;
 }
 
-Increments integrate(const OwnCell& cell, Graph& graph, double step, Value refractory) {
-  return Equations(cell, graph).integrate(step, refractory);
+Increments integrate(const OwnCell& cell, Graph& graph, double step, Value refractory,
+                     std::uint32_t numerics) {
+  return Equations(cell, graph).integrate(step, refractory, numerics);
 }
 
 }  // namespace myelin::equations

@@ -31,6 +31,7 @@ struct Increments {
 };
 
 // `graph` begins with the cell's nodes, and the method must fit. `refractory` is a condition, or 0.
-Increments integrate(const OwnCell& cell, Graph& graph, double step, Value refractory);
+Increments integrate(const OwnCell& cell, Graph& graph, double step, Value refractory,
+                     std::uint32_t numerics);
 
 }  // namespace myelin::equations

@@ -178,7 +178,7 @@ StepGraph step_of(const OwnCell& cell, double length, std::uint32_t numerics,
   step.is_wide = feedback.direct.any();
   std::vector<Assignment> each_step = cell.each_step;
   const Value refractory = add_refractoriness(cell, numerics, settle, each_step, step);
-  Increments increments = integrate(cell, graph, length, refractory);
+  Increments increments = integrate(cell, graph, length, refractory, numerics);
   step.systems = std::move(increments.systems);
 
   std::vector<RunningSum> variables;

@@ -83,6 +83,23 @@ TEST(OwnCells, PowersAndLogarithmsAreExactWhereTheyCanBe) {
   }
 }
 
+TEST(OwnCells, ASlopeDividesExactlyUnderAFloorOrAComparisonFromNumerics4) {
+  for (const auto& [slope, n] :
+       {std::pair{"n % 41 == 0", 41}, {"n // 41", 41}, {"int(n / 47)", 47}, {"n / 41 >= 1", 41}}) {
+    for (const char* method : {"euler", "rk4", "exponential_euler"}) {
+      const Model model = seeded(own_population(1, fmt::format("dv/dt = {}; n : 1", slope),
+                                                fmt::format("method = '{}'\ninitial.n = {}", method, n)) +
+                                 probe("m.p"));
+      for (const std::uint32_t numerics : {3U, kNumericsVersion}) {
+        Serial serial;
+        Lockstep run(model, {.numerics = numerics}, serial, serial);
+        run.step();
+        EXPECT_EQ(run.outputs()[0].probes.at(0), numerics == 3 ? 0 : 1) << slope << " by " << method;
+      }
+    }
+  }
+}
+
 TEST(OwnCells, ClocksAndCurrentsTieInEitherPrecision) {
   for (const char* due : {"t - last >= 0.3", "t >= last + 0.3", "age > 0.2", "age >= 0.3 and I >= 0.7"}) {
     for (const char* count : {"n = 1", "n += 1"}) {

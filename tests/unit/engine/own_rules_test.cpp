@@ -133,6 +133,25 @@ TEST(OwnRules, DivideExactly) {
   }
 }
 
+TEST(OwnRules, AreScaledWithoutABound) {
+  const Model model =
+      seeded(module("m") + "interventions = {deadline = 0, delay = 0}\n" + firing_at("in", "0") +
+             integrator("out", 1) + projection("m.in", "m.out", "'all_to_all'", 1, 1) +
+             own_rule("on_pre = 'w = 1e12'"));
+  Serial serial;
+  Lockstep run(model, {}, serial, serial);
+  while (run.tick() < 4) run.step();
+  run.samples(0).back() = pack_intervention({.kind = Intervention::Kind::kProjection,
+                                             .group = model.projections[0].to,
+                                             .change = ProjectionChange{.scale = 0.5}},
+                                            0);
+  run.step();
+  float weight = 0;
+  run.engine(0)->for_each_synapse(0, {0, 1},
+                                  [&](std::span<const Synapse> some) { weight = some.front().weight; });
+  EXPECT_EQ(weight, 5e11F);
+}
+
 TEST(OwnRules, FollowARhythmForAYear) {
   for (const double since : {0.0, 3.6e6, 8.64e7, 3.2e10, -3.6e6}) {
     const double angle = 2 * std::numbers::pi * 3 / 25;

@@ -87,7 +87,7 @@ constexpr PlainRule kPlainThreeFactor{
     R"(equations = '''
 dx/dt = -x/20 : 1 (event-driven)
 dy/dt = -y/20 : 1 (event-driven)
-dc/dt = -c/200 : 1 (clock-driven)
+dc/dt = -c/200 : 1 (event-driven)
 dusual/dt = (M - usual)/15
 dw/dt = c*(M - 0.01)'''
 on_pre = 'w = clip(w, 0, 1); c -= 0.002*y; x += 1'

@@ -117,6 +117,7 @@ TEST(OwnSynapse, NamesTheCauseOfEachRefusal) {
       {"equations = 'dx/dt = M - x; dw/dt = x'", "'r'", "it has M, so the equation of w cannot read it"},
       {chain + "'", "'r'", "more than 16 variables that are coupled"},
       {"equations = 'dx/dt = -x : unless refractory'", "'r'", "a synapse is never refractory"},
+      {"equations = 'dw/dt = -w : 1 (clock-driven)'", "'r'", "Brian2's clock-driven ones are a step ahead"},
       {"equations = 'w = 3'", "'r'", "w is the weight"},
       {"equations = 'M : 1'", "'r'", "has a meaning of its own"},
       {"params.w = 1", "'r'", "cannot be called \"w\""},

@@ -245,7 +245,9 @@ std::uint32_t OwnProjection::amend_source(NeuronId source) {
                           listed.size());
   for (const ProjectionChange* change : changes_) {
     if (const std::optional<double> scale = change->scale; scale && *scale != 1) {
-      for (double& weight : weights) weight = scaled(weight, *scale);
+      // Such a weight has no bounds. Adding 0 takes the sign from a zero.
+      for (double& weight : weights) weight = weight * *scale + 0.0;
+      if (!inspect(weights).is_finite) rule_.note_fault(Side::kSynapse, equations::kWeight);
     }
     for_each_set_weight(*change, listed, [&](std::size_t index, float weight) { weights[index] = weight; });
   }
