@@ -39,7 +39,7 @@ class MachineOptions(TypedDict, total=False):
     nodes: int
     cluster: FilePath
     threads: int
-    copies: Literal[1, 2, "auto"]
+    copies: Literal[1, 2]
     even: bool
     split: int | str
     link_delay: float | str

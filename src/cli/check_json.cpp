@@ -55,8 +55,6 @@ Json check_json(const Checked& checked) {
             {"synaptic_events_per_s", sum(activity.events)},
             {"link_spikes_per_s", sum(activity.link_spikes)},
             {"limits", Json::array()}};
-  for (const ModuleId part : checked.computed_once)
-    json["modules_computed_once"].push_back(checked.model.part_name(part));
   json["disks"] = disks_json(checked);
   if (!checked.shortage.empty()) json["shortage"] = checked.shortage;
   for (const Limit& limit : feasibility.limits) {

@@ -172,11 +172,6 @@ class Report {
     print_heaviest({"node", "threads", "speed", "load", "memory", "peers", "messages", "computes"}, shares,
                    row, out_);
     out_ << fmt::format("  input log on {}\n", checked_.node_names(plan_.members));
-    if (checked_.computed_once.empty()) return;
-    out_ << fmt::format(
-        "  computed once, for lack of room: {}\n  the loads and the verdict count their second copies all "
-        "the same\n",
-        checked_.part_names(checked_.computed_once, ", "));
   }
 
   void machines() const {

@@ -32,13 +32,7 @@ Checked::Checked(const Model& of, const std::vector<NodeSpec>& on, const Machine
       plan(std::move(planning.plan)),
       feasibility(
           assess(model, wiring, splitting.costs, nodes, plan, copies, round_trip.ms, planning.shared_cores)),
-      shortage(std::move(planning.shortage)) {
-  Setup setup;
-  setup.options.auto_copies = machines.auto_copies;
-  setup.nodes = nodes;
-  setup.plan = plan;
-  computed_once = initial_placement(setup).computed_once();
-}
+      shortage(std::move(planning.shortage)) {}
 
 std::string Checked::part_names(const std::vector<ModuleId>& parts, std::string_view separator) const {
   return listed(parts, separator, [&](ModuleId part) { return model.part_name(part); });

@@ -33,8 +33,7 @@ struct Checked {
   Splitting splitting;
   Plan plan;
   Feasibility feasibility;
-  std::string shortage;                 // of memory
-  std::vector<ModuleId> computed_once;  // at the start
+  std::string shortage;  // of memory
 };
 
 }  // namespace myelin

@@ -53,7 +53,6 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
                  .link_loss = options.machines.link_loss_percent / 100,
                  .lockstep = options.lockstep,
                  .stay = options.stay,
-                 .auto_copies = options.machines.auto_copies,
                  .random_moves = options.random_moves};
   run.archive = options.archive;
   run.archive_replicated = options.archive_replicated;

@@ -55,16 +55,7 @@ void add_machine_options(CLI::App& command, MachineOptions& options) {
       ->type_name("FILE")
       ->check(CLI::ExistingPath.description(""));
   add_threads_option(command, options.threads);
-  const auto set_copies = [&options](const std::string& text) {
-    if (text != "1" && text != "2" && text != "auto") throw InputError("--copies must be 1, 2 or auto");
-    options.copies = text == "1" ? 1 : 2;
-    options.auto_copies = text == "auto";
-  };
-  command
-      .add_option_function<std::string>(
-          "--copies", set_copies,
-          "Computing copies of each module; auto is two where there is room (default: 2)")
-      ->type_name("1|2|auto");
+  add_number(command, "--copies", options.copies, 1U, 2U, "Computing copies of each module (default: 2)");
   command.add_flag_callback(
       "--even", [&options] { options.fill = Fill::kEven; },
       "Give every node its share of the work, even where fuller nodes would be faster");

@@ -18,7 +18,6 @@ struct MachineOptions {
   std::filesystem::path cluster;  // the cluster file
   unsigned threads = 0;           // of each node; 0: the cluster file's, or a share of this machine's cores
   unsigned copies = 2;
-  bool auto_copies = false;  // as in RunOptions
   Fill fill = Fill::kFitted;
   bool full = false;                      // without headroom
   std::vector<std::string> split;         // as given

@@ -112,7 +112,6 @@ void replay(Arguments& arguments, const std::vector<std::string>& probes) {
   options.model_name = setup.label.model;
   if (options.machines.copies == 0) {
     options.machines.copies = setup.options.copies;
-    options.machines.auto_copies = setup.options.auto_copies;
   }
   options.first_tick = setup.options.first_tick;
   options.ticks = options.ticks.value_or(progress.saved - options.first_tick);

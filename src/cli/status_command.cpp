@@ -47,8 +47,6 @@ void print_readable(const Json& status) {
   }
   for (const Json& line : status["degraded"]) fmt::print("degraded: {}\n", text(line));
   if (status.contains("first_full_disk")) fmt::print("disks: {}\n", text(status["first_full_disk"]["text"]));
-  if (status.contains("modules_computed_once"))
-    fmt::print("computed once, for lack of room: {}\n", text(status["modules_computed_once"]));
   for (const Json& risk : status["zones_at_risk"]) {
     if (risk["lasting"]) fmt::print("too few zones: {}\n", text(risk["reason"]));
   }

@@ -18,7 +18,6 @@ Rebalancing Controller::review() {
   // A new reserve fetches a whole tail from nodes that have no time to spare.
   if (change.place.moves.empty() && !leads_.is_catching_up())
     change.place = choose_reserves(context_, detector_);
-  consult(second_copies_);
   consult(homecomings_);
   return change;
 }

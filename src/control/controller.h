@@ -3,7 +3,6 @@
 #include "control/balancing/lead_planner.h"
 #include "control/balancing/rebalancer.h"
 #include "control/repair/homecomings.h"
-#include "control/repair/second_copies.h"
 
 namespace myelin {
 
@@ -19,7 +18,6 @@ class Controller {
   const RunContext& context_;
   FailureDetector& detector_;
   LeadPlanner leads_{context_, detector_};
-  SecondCopies second_copies_{context_, detector_};
   Rebalancer rebalancer_{context_, detector_};
   Homecomings homecomings_{context_, detector_};
 };

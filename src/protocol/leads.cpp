@@ -149,34 +149,4 @@ void LeadBalance::spread(const Candidates& candidates) {
   }
 }
 
-void store_where_full(const Setup& setup, const std::vector<double>& work,
-                      const std::vector<double>& load_of_thread, Placement& placement) {
-  std::vector<double> loads(load_of_thread.size());
-  std::vector<int> copies(loads.size());
-  LeadBalance::Candidates computing(work.size());
-  for (ModuleId module = 0; module < work.size(); ++module) {
-    for (const Holder& holder : std::span(placement.holders[module]).first(2)) {
-      if (!holder.computes) continue;
-      computing[module].push_back(holder.node);
-      loads[holder.node] += work[module] * load_of_thread[holder.node];
-      ++copies[holder.node];
-    }
-  }
-  if (std::ranges::max(loads) <= kFullLoad) return;
-  LeadBalance balance(work, load_of_thread, leading_holders(setup, placement));
-  balance.spread(computing);
-  for (const ModuleId module : heaviest_first(work)) {
-    std::vector<Holder>& holders = placement.holders[module];
-    const auto is_third_disk = [](const Holder& extra) { return extra.visit == Visit::kStores; };
-    if (computing[module].size() < 2 || !std::ranges::all_of(placement.extras(module), is_third_disk))
-      continue;
-    Holder& second = holders[holders[0].node == balance.leaders()[module] ? 1 : 0];
-    // A copy that has its node to itself holds nothing up.
-    if (loads[second.node] <= kFullLoad || copies[second.node] == 1) continue;
-    loads[second.node] -= work[module] * load_of_thread[second.node];
-    --copies[second.node];
-    second = {.node = second.node, .stores_only = true};
-  }
-}
-
 }  // namespace myelin

@@ -52,8 +52,4 @@ class LeadBalance {
   std::vector<double> loads_;
 };
 
-// For `--copies auto`: lets second copies only store, until no node is full or all its copies lead.
-void store_where_full(const Setup& setup, const std::vector<double>& work,
-                      const std::vector<double>& load_of_thread, Placement& placement);
-
 }  // namespace myelin

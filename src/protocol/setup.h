@@ -56,7 +56,7 @@ struct RunOptions {
   bool reserves = false;          // a third node keeps each module's tail in memory
   // No tick past the end is computed or sealed, so that an extension finds them open. Lock-step implies it.
   bool exact_end = false;
-  bool auto_copies = false;             // of two copies, the second only stores while its machine is full
+  bool also_unused = false;
   std::vector<Tick> unasked_snapshots;  // those of `snapshots` that the run keeps by default
   Nanos random_moves = 0;               // if not 0, copies move to random nodes about so often, as a test
   // The user's word that nodes may let go of what they have copied there: see archive_place.h.
@@ -65,7 +65,7 @@ struct RunOptions {
   Arms arms;
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
                 link_loss, lockstep, stay, snapshots, forked_at, unused, origin, page_bytes, sweep_step,
-                reserves, exact_end, auto_copies, unasked_snapshots, random_moves, archive,
+                reserves, exact_end, also_unused, unasked_snapshots, random_moves, archive,
                 archive_replicated, arms)
   static constexpr std::size_t kFixedFields = 22;
 

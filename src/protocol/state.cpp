@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/leads.h"
-
 namespace myelin {
 
 const Holder* find_guest(std::span<const Holder> holders, std::size_t slot, Visit visit) {
@@ -43,14 +41,6 @@ NodeId Placement::reserve(ModuleId module) const {
   return found == reserves.end() ? kNoNode : found->second;
 }
 
-std::vector<ModuleId> Placement::computed_once() const {
-  std::vector<ModuleId> modules;
-  for (ModuleId module = 0; module < holders.size(); ++module) {
-    if (std::ranges::any_of(holders[module], &Holder::stores_only)) modules.push_back(module);
-  }
-  return modules;
-}
-
 bool Placement::held_only_by(ModuleId module, NodeId one, NodeId other) const {
   const std::vector<Holder>& all = holders[module];
   return all.size() == 2 && std::minmax(all[0].node, all[1].node) == std::minmax(one, other);
@@ -74,11 +64,6 @@ Placement initial_placement(const Setup& setup) {
   for (const Homes& homes : setup.plan.homes) {
     placement.holders.push_back({{homes[0], true}, {homes[1], setup.options.copies == 2}});
   }
-  if (!setup.options.auto_copies) return placement;
-  std::vector<double> load_of_thread(setup.nodes.size());
-  std::ranges::transform(setup.nodes, load_of_thread.begin(),
-                         [](const NodeSpec& node) { return 1 / node.power(); });
-  store_where_full(setup, setup.plan.work, load_of_thread, placement);
   return placement;
 }
 

@@ -158,12 +158,12 @@ enum class Visit : std::uint8_t {
 struct Holder {
   NodeId node = 0;
   bool computes = false;
-  bool helps = false;        // it is an extra that computes while the run is late
-  bool stores_only = false;  // it is one of the two that stay, and would compute if its node had room
+  bool helps = false;   // it is an extra that computes while the run is late
+  bool unused = false;  // keeps its place in stored runs
   Visit visit = Visit::kNone;
   std::uint8_t slot = 0;  // of the keeper that a guest computes for
   Tick parted_at = 0;     // the saved mark when it began to part
-  MYELIN_FIELDS(node, computes, helps, stores_only, visit, slot, parted_at)
+  MYELIN_FIELDS(node, computes, helps, unused, visit, slot, parted_at)
   static constexpr std::size_t kFixedFields = 2;
   bool is_guest() const { return visit != Visit::kNone; }
   bool operator==(const Holder&) const = default;
@@ -214,8 +214,6 @@ struct Placement {
   // kNoNode unless the node stays.
   NodeId twin(ModuleId module, NodeId node) const;
   bool held_only_by(ModuleId module, NodeId one, NodeId other) const;
-  // The modules whose second copy only stores, for lack of room.
-  std::vector<ModuleId> computed_once() const;
 };
 
 Progress initial_progress(const Setup& setup);

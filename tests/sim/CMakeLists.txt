@@ -77,8 +77,6 @@ add_test(NAME sim.steps_in_parts_with_experiments COMMAND myelin_sim --seeds 990
 add_test(NAME sim.steps_with_learning_in_forks COMMAND myelin_sim --forks --seeds 103000..103009)
 add_test(NAME sim.own_cells_in_parts_with_experiments COMMAND myelin_sim --seeds 4800103000..4800103011)
 add_test(NAME sim.own_cells_in_forks COMMAND myelin_sim --forks --seeds 4800007000..4800007007)
-add_test(NAME sim.automatic_copies COMMAND myelin_sim --seeds 10000000..10000019)
-add_test(NAME sim.automatic_copies_that_learn COMMAND myelin_sim --seeds 10004000..10004019)
 add_test(NAME sim.moves COMMAND myelin_sim --seeds 20008003..20008032)
 add_test(NAME sim.moves_in_zones COMMAND myelin_sim --seeds 20008703..20008717)
 add_test(NAME sim.moves_with_learning_and_experiments COMMAND myelin_sim --seeds 20014003..20014017)

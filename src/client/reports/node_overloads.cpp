@@ -48,12 +48,9 @@ bool NodeOverloads::explains(const OverrunCause& cause) const {
 }
 
 std::vector<std::string> describe_lacking_copies(const Setup& setup, std::span<const NodeHealth> nodes,
-                                                 const std::vector<ModuleHealth>& modules,
-                                                 const Placement& placement, Tick end) {
+                                                 const std::vector<ModuleHealth>& modules, Tick end) {
   const auto lacks_one = [&](ModuleId module) {
-    const auto storing = std::ranges::count(placement.holders[module], true, &Holder::stores_only);
-    return modules[module].computed < end &&
-           std::cmp_less(modules[module].computing + storing, setup.options.copies);
+    return modules[module].computed < end && std::cmp_less(modules[module].computing, setup.options.copies);
   };
   std::vector<std::string> overloaded;
   std::set<ModuleId> trailing;

@@ -28,7 +28,6 @@ class NodeOverloads {
 // For `status`: a line for each module that is short of computing copies, but only one for all that trail on
 // nodes with too much to do.
 std::vector<std::string> describe_lacking_copies(const Setup& setup, std::span<const NodeHealth> nodes,
-                                                 const std::vector<ModuleHealth>& modules,
-                                                 const Placement& placement, Tick end);
+                                                 const std::vector<ModuleHealth>& modules, Tick end);
 
 }  // namespace myelin

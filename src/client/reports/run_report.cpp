@@ -141,8 +141,6 @@ Json run_report(const RunFolder& run) {
     rover = {};  // at most a drive was inherited
   RoversSamples ranges(setup, rover.is_null() ? 0 : rover.value("from_tick", Tick{0}));
   double computed_once = 0;
-  const std::vector<ModuleId> from_the_start = initial_placement(setup).computed_once();
-  std::set<ModuleId> lacked_room(from_the_start.begin(), from_the_start.end());
   std::int64_t accepted = 0;
   std::int64_t late = 0;
   const auto is_saved = [&](const Sample& sample) { return sample.tick < log.progress().saved; };
@@ -156,11 +154,6 @@ Json run_report(const RunFolder& run) {
       late += std::ranges::count_if(seal->late, is_saved);
       ranges.add(*seal, log.progress().saved);
       late_samples.add(*seal, log.progress().saved);
-    }
-    if (const auto* place = std::get_if<entry::Place>(&entry)) {
-      for (const entry::Move& move : place->moves) {
-        if (std::ranges::any_of(move.holders, &Holder::stores_only)) lacked_room.insert(move.module);
-      }
     }
     timing.add(entry);
     loads.add(entry);
@@ -195,8 +188,6 @@ Json run_report(const RunFolder& run) {
     rover.erase(kLateness);
   }
   late_samples.describe(report);
-  for (const ModuleId module : lacked_room)
-    report["modules_computed_once"].push_back(setup.model.part_name(module));
   report["most_overruns"] = most_overruns(setup.model, timing.overruns());
   causes.describe(report);
   spells.describe(report);

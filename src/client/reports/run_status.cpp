@@ -217,8 +217,8 @@ void add_diagnosis(const Setup& setup, const ClusterView& cluster, Nanos now, Js
   set_zone_risks(diagnose_zones(setup, cluster.health(), progress, cluster.members()), status);
   const bool running = status["phase"] == "running";
   if (running) {
-    for (std::string& line : describe_lacking_copies(setup, cluster.health(), modules, cluster.placement(),
-                                                     cluster.progress().end))
+    for (std::string& line :
+         describe_lacking_copies(setup, cluster.health(), modules, cluster.progress().end))
       status["degraded"].push_back(std::move(line));
   }
   for (ModuleId module = 0; module < modules.size(); ++module) {
@@ -292,8 +292,6 @@ Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now
     risks.see_members(cluster.members());
     set_zone_risks(risks.all(), status);
   }
-  for (const ModuleId module : cluster.placement().computed_once())
-    status["modules_computed_once"].push_back(setup.model.part_name(module));
   if (status["phase"] == "running") add_disk_outlook(cluster, status);
   for (const std::string& line : describe_given_up(cluster)) status["given_up"].push_back(line);
   if (cluster.known() && !cluster.certain()) status["degraded"].push_back(cluster.doubt());

@@ -11,7 +11,7 @@ Outlook::Outlook(const RunContext& context, const FailureDetector& detector, con
   for (ModuleId module = 0; module < work.size(); ++module) {
     nodes_.push_back({placement.bound_for(module, 0), placement.bound_for(module, 1)});
     for (const NodeId node : std::span(nodes_.back()).first(run_.options.copies))
-      work_on_[node] += placement.find(module, node)->stores_only ? 0 : work[module];
+      work_on_[node] += work[module];
   }
 }
 

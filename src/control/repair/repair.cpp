@@ -178,11 +178,6 @@ class PlacementRepair {
   // Without the memory to compute, it still holds the blocks, so that saving goes on.
   Holder holder_in(std::size_t slot) {
     const NodeId node = nodes_[slot];
-    const Holder* own = context_.placement.find(module_, node);
-    const Holder* twin = context_.placement.find(module_, nodes_[1 - slot]);
-    if (own != nullptr && own->stores_only && twin != nullptr && twin->computes && !failed(twin->node) &&
-        !detector_.suspected(twin->node))
-      return *own;
     return computes(slot) && has_memory(node) ? computing(node) : Holder{node};
   }
   Holder computing(NodeId node) {

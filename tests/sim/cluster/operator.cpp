@@ -55,7 +55,6 @@ bool Operator::has_two_copies(const ClusterView& view, ModuleId module) const {
         copy->gap_from >= copy->gap_to && copy->base <= progress.saved && copy->durable >= needed ? 1 : 0;
     computing += copy->live ? 1 : 0;
   }
-  computing += std::ranges::count(view.placement().holders[module], true, &Holder::stores_only);
   return whole >= 2 && (progress.over() || computing >= cluster_.setup().options.copies);
 }
 

@@ -178,11 +178,6 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   setup.plan.crowded = seed / 3 % 2 == 0;
   if (mirrored) mirror_under_relays(setup);
   if (mode == Mode::kDrift) crowd_two_nodes(random, setup);
-  // The plan says that two modules fill a node. A paced run that lasts finds that they do not.
-  if (seed / 10'000'000 == 1 && mode == Mode::kStorm && setup.options.copies == 2) {
-    setup.options.auto_copies = true;
-    std::ranges::fill(setup.plan.work, 1);
-  }
   if (seed / 10'000'000 == 2 && mode == Mode::kStorm) add_random_moves(seed, setup.options);
   scenario.setup = std::make_shared<const Setup>(std::move(setup));
 

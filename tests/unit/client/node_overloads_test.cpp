@@ -48,9 +48,7 @@ TEST_F(NodeOverloadsTest, AStatusHasOneLineForAllModulesThatTrailThere) {
     nodes[0].copies.push_back({.module = module, .computed = 900, .live = true});
     nodes[1].copies.push_back({.module = module, .computed = 500});
   }
-  const auto lines = [&] {
-    return describe_lacking_copies(setup, nodes, diagnose(setup, nodes, 0), initial_placement(setup), 5000);
-  };
+  const auto lines = [&] { return describe_lacking_copies(setup, nodes, diagnose(setup, nodes, 0), 5000); };
   EXPECT_THAT(lines(), ::testing::SizeIs(3));
   for (CopyStatus& copy : nodes[1].copies) copy.tick_cost = kTickLength / 2;
   EXPECT_THAT(lines(),

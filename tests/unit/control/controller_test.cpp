@@ -209,51 +209,5 @@ TEST_F(LateRunWithReservesTest, NothingChangesWhereNothingWouldBeGained) {
   EXPECT_EQ(context.placement.version, version);
 }
 
-class AutomaticCopiesTest : public LateRunTest {
- protected:
-  AutomaticCopiesTest()
-      : LateRunTest([](myelin::Setup& setup) { setup.options.auto_copies = setup.options.stay = true; }) {}
-
-  void fill_both_machines() {
-    work = {0.7, 0.7};
-    EXPECT_THAT(play(5 * kSecond), ElementsAre(HasSubstr("only stores"), HasSubstr("only stores")));
-    EXPECT_THAT(computing(), ElementsAre(0, 1));
-  }
-};
-
-TEST_F(AutomaticCopiesTest, SecondCopiesStoreWhileTheMachinesAreFullAndComputeAgainOnceThereIsRoom) {
-  fill_both_machines();
-  work = {0.38, 0.38};
-  EXPECT_THAT(play(100 * kSecond), IsEmpty());
-  work = {0.2, 0.2};
-  EXPECT_THAT(play(20 * kSecond), ElementsAre(HasSubstr("again"), HasSubstr("again")));
-  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
-}
-
-TEST_F(AutomaticCopiesTest, NoCopyComputesAgainWhileTheRunIsLate) {
-  fill_both_machines();
-  work = {0.2, 0.2};
-  context.progress.lateness_us = 500'000;
-  EXPECT_THAT(play(20 * kSecond), IsEmpty());
-  context.progress.lateness_us = -7000;
-  EXPECT_THAT(play(20 * kSecond), ElementsAre(HasSubstr("again"), HasSubstr("again")));
-}
-
-TEST_F(AutomaticCopiesTest, ABurstStopsNoCopy) {
-  for (int round = 0; round < 5; ++round) {
-    work = {4, 4};
-    EXPECT_THAT(play(700 * kMillisecond), IsEmpty());
-    work = {0.2, 0.2};
-    EXPECT_THAT(play(4 * kSecond), IsEmpty());
-  }
-}
-
-TEST_F(AutomaticCopiesTest, AStoringCopyComputesOnceItsTwinHasFailed) {
-  fill_both_machines();
-  machines[0].memory = -1;
-  play(kSecond);
-  EXPECT_EQ(computing().count(1), 2);
-}
-
 }  // namespace
 }  // namespace myelin

@@ -43,7 +43,7 @@ class SteeredRun : public ::testing::Test, protected LoneNode {
     machine.computed = std::max(due - machine.lag, machine.computed + 1);
     for (ModuleId module = 0; module < work.size(); ++module) {
       const Holder* holder = context.placement.find(module, node);
-      if (holder != nullptr && (holder->stores_only || (reports_times && !holder->computes)))
+      if (holder != nullptr && reports_times && !holder->computes)
         report.copies.push_back({{.module = module, .durable = due, .held = due}});
       if (holder == nullptr || !holder->computes || machine.memory < 0) continue;
       const auto cost =
