@@ -63,10 +63,13 @@ struct RunOptions {
   std::string archive;
   bool archive_replicated = false;
   Arms arms;
+  // Without `reserves`: from this saved mark on, modules have ones that are only for the loss of holders.
+  Tick quiet_reserves_from = kMaxTick;
+  Tick keep = 0;  // if not 0, the user's word that older ticks of the modules' record may be dropped
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
                 link_loss, lockstep, stay, snapshots, forked_at, unused, origin, page_bytes, sweep_step,
                 reserves, exact_end, also_unused, unasked_snapshots, random_moves, archive,
-                archive_replicated, arms)
+                archive_replicated, arms, quiet_reserves_from, keep)
   static constexpr std::size_t kFixedFields = 22;
 
   // How many of a finished chunk's two copies may be the archive's.
@@ -76,6 +79,13 @@ struct RunOptions {
 inline bool is_asked_snapshot(const RunOptions& options, Tick tick) {
   return std::ranges::binary_search(options.snapshots, tick) &&
          !std::ranges::binary_search(options.unasked_snapshots, tick);
+}
+
+// The chunks before this are no part of the stored record, once so many ticks are saved.
+inline Tick kept_from(const RunOptions& options, Tick saved) {
+  const Tick oldest =
+      options.keep == 0 ? options.first_tick : std::max(saved - options.keep, options.first_tick);
+  return round_down(oldest, kChunkTicks);
 }
 
 inline bool saves_stubs(const RunOptions& options) { return options.lockstep || options.exact_end; }
