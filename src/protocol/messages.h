@@ -65,8 +65,10 @@ struct CopyStatus {
   bool unread = false;            // its disk may have more, in a file that it has not been able to read yet
   std::uint64_t tick_events = 0;  // in the ticks that `tick_cost` is of
   bool follows = false;           // it gives way to the node's other copies, since its twin goes first
+  Tick head_start = kMaxTick;     // a new guest's blocks begin here, and count for no saved tick
+  Tick ticks_on_time = 0;         // of its latest, in a row
   MYELIN_FIELDS(module, computed, live, waiting_for, base, durable, gap_from, gap_to, held, lists_lacking,
-                tick_cost, unread, tick_events, follows)
+                tick_cost, unread, tick_events, follows, head_start, ticks_on_time)
 };
 
 struct NodeHealth {
@@ -216,12 +218,13 @@ struct Fetch {
   bool in_reserve = false;  // the answer may trickle
   bool skips = false;       // a twin that is past `checkpoint`, and has no later one, is to make one
   bool lean = false;        // if it starts afresh, a fresh checkpoint will do in place of the twin's base
-  MYELIN_FIELDS(module, from, checkpoint, only_if_ahead, reach, in_reserve, skips, lean)
+  bool state_only = false;  // and without any block
+  MYELIN_FIELDS(module, from, checkpoint, only_if_ahead, reach, in_reserve, skips, lean, state_only)
 };
 
 struct Shipment {
   ModuleId module = 0;
-  bool afresh = false;  // it begins at a chunk's start, and replaces what the asker has
+  bool afresh = false;  // it begins at a chunk's start, and replaces what the asker has; or has only a state
   Tick saved = 0;
   std::vector<CheckpointPtr> checkpoints;
   std::vector<BlockPtr> blocks;
@@ -237,7 +240,8 @@ struct StatePiece {
   std::uint32_t size = 0;  // of the whole
   std::uint32_t offset = 0;
   Bytes bytes;
-  MYELIN_FIELDS(module, tick, size, offset, bytes)
+  bool packed = false;  // see node/float_packing.h
+  MYELIN_FIELDS(module, tick, size, offset, bytes, packed)
 };
 
 // --- Every node and the members of the input log.
