@@ -45,6 +45,9 @@ struct BlockTally {
   MYELIN_FIELDS(from, to, digests, activity, lateness_us, finished, computed_once, timings, finishes)
 };
 
+// Whether nodes recompute the chunks that a keeper lacks: see docs/internals/refill.md.
+enum class Refill : std::uint8_t { kNone, kUnderWay, kRefused };
+
 // How one holder stands with one module.
 struct CopyStatus {
   ModuleId module = 0;
@@ -67,8 +70,9 @@ struct CopyStatus {
   bool follows = false;           // it gives way to the node's other copies, since its twin goes first
   Tick head_start = kMaxTick;     // a new guest's blocks begin here, and count for no saved tick
   Tick ticks_on_time = 0;         // of its latest, in a row
+  Refill refill = Refill::kNone;
   MYELIN_FIELDS(module, computed, live, waiting_for, base, durable, gap_from, gap_to, held, lists_lacking,
-                tick_cost, unread, tick_events, follows, head_start, ticks_on_time)
+                tick_cost, unread, tick_events, follows, head_start, ticks_on_time, refill)
 };
 
 struct NodeHealth {
@@ -181,12 +185,16 @@ struct Answers {
 // Answered once `from` is saved (a module) or applied (the log), or the run is over. A node keeps one
 // waiting Read for each peer and stream.
 struct Read {
+  // From a node: an archive's word will not do, or the receiver is to recompute the items.
+  enum class Purpose : std::uint8_t { kUsual, kItems, kRecompute };
   StreamId stream = 0;
   std::int64_t from = 0;
   // The limit as the reader knows it, if no leader will tell the node. Its digest vouches for a tail.
   SavedDigest known;
   std::int64_t adopted = 0;  // as in StatusRequest
-  MYELIN_FIELDS(stream, from, known, adopted)
+  Purpose purpose = Purpose::kUsual;
+  MYELIN_FIELDS(stream, from, known, adopted, purpose)
+  static constexpr std::size_t kFixedFields = 4;
 };
 
 // The items from the one that holds `from` on, at most to the end of its chunk. With none and `from` below
@@ -201,7 +209,8 @@ struct Items {
   std::uint32_t generation = 0;  // of the sender's setup
   std::int64_t recorded = 0;     // as in the sender's Progress
   bool archived = false;  // to a node, in place of the items: the chunk has two good copies without its own
-  MYELIN_FIELDS(stream, from, items, limit, over, error, generation, recorded, archived)
+  Refill refill = Refill::kNone;
+  MYELIN_FIELDS(stream, from, items, limit, over, error, generation, recorded, archived, refill)
   static constexpr std::size_t kFixedFields = 8;
 };
 
@@ -375,7 +384,8 @@ struct Bulletin {
   ClockReading reading;
   std::optional<Echo> echo;
   Nanos transit = 0;
-  MYELIN_FIELDS(leader, progress, placement, members, notices, reading, echo, transit)
+  NodeId refiller = kNoNode;  // from the leader, while a keeper may need chunks recomputed
+  MYELIN_FIELDS(leader, progress, placement, members, notices, reading, echo, transit, refiller)
 };
 
 // From a leader that lacks the run's clock to a node that has it, and back with a reading.
