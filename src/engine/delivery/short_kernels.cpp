@@ -7,16 +7,13 @@
 #include <hwy/foreach_target.h>
 
 #include "engine/delivery/batch-inl.h"
-#include "engine/delivery/synapse_draw-inl.h"
+#include "engine/delivery/coarse_draw-inl.h"
+#include "engine/delivery/short_stream-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
 #if HWY_TARGET <= HWY_SSE4
-
-inline constexpr hn::Repartition<std::uint16_t, decltype(kWord)> kShort;
-inline constexpr std::uint32_t kShorts = 2 * kWidth;
-using Shorts = hn::Vec<decltype(kShort)>;
 
 inline constexpr std::uint32_t kRound = 32;       // events that are decoded together
 inline constexpr std::size_t kShortBatch = 1024;  // leaves most of the first-level cache to the sums
@@ -87,12 +84,8 @@ class ShortDecoder {
   };
 
   HWY_INLINE explicit ShortDecoder(const Subrows& subrows)
-      : width_(hn::Set(kShort, subrows.bundle.slots_of_strip(subrows.strip).size())),
-        offset_(hn::Set(kShort, subrows.bundle.weights.coarse.offset)),
-        scale_(hn::Set(kShort, subrows.bundle.weights.coarse.scale)),
-        factor_(hn::Set(kShort, 1U << subrows.shift)) {}
+      : width_(hn::Set(kShort, subrows.bundle.slots_of_strip(subrows.strip).size())), weights_(subrows) {}
 
-  // A word times the width has 48 bits: the target, the fraction that draws the weight, and 16 more.
   HWY_INLINE Split split(const std::uint32_t* words) const {
     const hn::Repartition<std::uint64_t, decltype(kWord)> wide;
     const auto halves_apart = [&](const std::uint32_t* some) MYELIN_INLINE {
@@ -115,13 +108,7 @@ class ShortDecoder {
 #endif
   }
 
-  HWY_INLINE Shorts weights(const Split& split) const {
-    const Shorts factors =
-        hn::Set(kShort, Coarse::kBell.byte_factors[3] << 8U | Coarse::kBell.byte_factors[2]);
-    const auto levels = byte_levels<Coarse>(hn::BitCast(kWord, split.fractions));
-    return hn::MulHigh(Shorts{MYELIN_X86(maddubs_epi16)(factors.raw, levels.raw)} + offset_, scale_) *
-           factor_;
-  }
+  HWY_INLINE Shorts weights(const Split& split) const { return weights_.of(split.fractions); }
 
   // The index of the word that each lane of split() comes from.
   static HWY_INLINE Shorts origins() {
@@ -132,9 +119,7 @@ class ShortDecoder {
 
  private:
   Shorts width_;
-  Shorts offset_;
-  Shorts scale_;
-  Shorts factor_;
+  CoarseWeights weights_;
 };
 
 HWY_INLINE void put(Shorts targets, Shorts weights, Round& round, std::size_t first) {
@@ -195,6 +180,20 @@ HWY_NOINLINE void sum_short_batch(const Subrows& subrows, const std::uint32_t* w
   backlog.total += hn::GetLane(hn::SumOfLanes(kWord, total));
 }
 
+// Returns how many synapses there were.
+std::uint64_t sum_batches(const Subrows& subrows, Backlog& backlog, std::uint32_t* pairs,
+                          Upcoming& upcoming) {
+  const auto fill = batch_filler<RedrawnSupply>(subrows.bundle.usual_subrow);
+  Batch batch;
+  std::uint64_t events = 0;
+  for (Cursor cursor{.enough = kShortBatch}; cursor.index < subrows.rows.size();) {
+    const std::size_t size = fill(subrows, cursor, batch);
+    sum_short_batch(subrows, batch.words, size, backlog, pairs, upcoming);
+    events += size;
+  }
+  return events;
+}
+
 // For a whole number of vectors.
 HWY_NOINLINE std::uint32_t total_of(std::span<const std::uint32_t> pairs) {
   Words total = hn::Zero(kWord);
@@ -206,27 +205,23 @@ HWY_NOINLINE std::uint32_t total_of(std::span<const std::uint32_t> pairs) {
 }
 
 bool sum_all(std::span<ShortSubrows> all, std::uint32_t* pairs, std::uint32_t origin, Upcoming& upcoming) {
-  Batch batch;
   NeuronRange touched;
   std::uint32_t total = 0;
   std::uint64_t most = 0;
   for (auto each = all.begin(); each != all.end();) {
+    const NeuronRange slots = each->slots;
+    std::uint32_t* const of_strip = pairs + (slots.first - origin) / 2;
     Backlog backlog;
-    const std::uint32_t first = each->slots.first;
-    std::uint32_t* const of_strip = pairs + (first - origin) / 2;
-    for (; each != all.end() && each->slots.first == first; ++each) {
+    ShortStream stream(of_strip, slots.size());
+    for (; each != all.end() && each->slots.first == slots.first && each->slots.last == slots.last; ++each) {
       const Subrows& subrows = each->subrows;
-      const auto fill = batch_filler<RedrawnSupply>(subrows.bundle.usual_subrow);
-      for (Cursor cursor{.enough = kShortBatch}; cursor.index < subrows.rows.size();) {
-        const std::size_t size = fill(subrows, cursor, batch);
-        sum_short_batch(subrows, batch.words, size, backlog, of_strip, upcoming);
-        each->events += size;
-      }
+      each->events = stream.suits(subrows) ? stream.sum(subrows, upcoming)
+                                           : sum_batches(subrows, backlog, of_strip, upcoming);
       most += each->events * subrows.bundle.weights.largest << subrows.shift;
-      touched = hull(touched, each->slots);
     }
+    touched = hull(touched, slots);
     backlog.add_all(of_strip);
-    total += backlog.total;
+    total += backlog.total + stream.finish();
   }
   const std::span whole(pairs + round_down(touched.first - origin, 2 * kLanes) / 2,
                         pairs + round_up(touched.last - origin, 2 * kLanes) / 2);

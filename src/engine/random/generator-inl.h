@@ -61,16 +61,32 @@ class Generator {
     return words;
   }
 
-  // The first `kCount` words. All but the sequence is the same from call to call, and stays in registers.
+  // A round works byte by byte and then mixes linearly, so the sequence changes all vectors' first alike.
+  HWY_INLINE Words first_round(std::uint32_t sequence) const {
+    return rounds<1, 1>(starts_[0] ^ only<1>(sequence));
+  }
+
+  // One of the vectors that a sequence starts with. All but its first round stays in registers.
+  HWY_INLINE Words start(Words first_round, std::size_t vector) const {
+    return rounds<2>(vector == 0 ? first_round : first_round ^ starts_[vector]);
+  }
+
+  // The first `kCount` words.
   template <std::uint32_t kCount>
   HWY_INLINE void fill_start(std::uint32_t sequence, std::uint32_t* words) const {
     static_assert(kCount <= kLongestStart);
-    // A round works byte by byte and then mixes linearly, so the sequence changes all vectors' first alike.
-    const Words shared = rounds<1, 1>(starts_[0] ^ only<1>(sequence));
+    const Words shared = first_round(sequence);
 #pragma GCC unroll 16
     for (std::uint32_t first = 0; first < kCount; first += kWidth)
-      store_first<kCount>(kWord, rounds<2>(first == 0 ? shared : shared ^ starts_[first / kWidth]),
-                          words + first);
+      store_first<kCount>(kWord, start(shared, first / kWidth), words + first);
+  }
+
+  // From now on every word comes with these bits flipped, which the last round does for nothing.
+  HWY_INLINE void flip(std::uint32_t bits) { keys_[kRounds] ^= hn::Set(kWord, bits); }
+
+  // The vector from word `first` on.
+  HWY_INLINE Words at(std::uint32_t first, std::uint32_t sequence) const {
+    return rounds((base_ + only<0>(first / 4)) ^ keys_[0] ^ only<1>(sequence));
   }
 
   // The quads of the base with these bits flipped. Its first word must be 0.
@@ -142,7 +158,7 @@ class Generator {
     }
   }
 
-  static constexpr std::uint32_t kLongestStart = 64;
+  static constexpr std::uint32_t kLongestStart = kWidth == 16 ? 96 : 64;
 
   Words base_;
   Words starts_[kLongestStart / kWidth];  // the first, and how the others differ from it after a round

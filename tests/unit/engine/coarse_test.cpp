@@ -188,5 +188,21 @@ TEST(ShortSums, JoinThoseOfOtherUnitsStripsAndPrecisions) {
   for (const char* probed : {"m.t[0:16000]", "m.t[19001:35001]"}) expect_listed_input(fires, rest, probed);
 }
 
+// Each count of pieces, with subrows that outgrow it, and bundles that have fewer rows than the loop looks
+// ahead.
+TEST(ShortSums, TakeSubrowsOfEverySizeAndBundlesOfAnyLength) {
+  for (const int cells : {32'000, 31'999}) {
+    std::string rest = integrator("t", cells);
+    for (const int degree : {40, 48, 90, 104, 160, 166, 300})
+      rest += projection("m.s", "m.t", fmt::format("{{fixed_outdegree = {}}}", degree), kSpread, 1);
+    ASSERT_TRUE(is_coarse(seeded(sources_firing_once(std::vector(2000, true)) + rest)));
+    for (const std::size_t due : {1, 2, 3, 4, 5, 300}) {
+      std::vector<bool> fires(2000);
+      std::fill_n(fires.begin(), due, true);
+      expect_listed_input(fires, rest, "m.t[15999:31999]");
+    }
+  }
+}
+
 }  // namespace
 }  // namespace myelin::engine
