@@ -116,6 +116,10 @@ void Site::introduce(std::vector<std::string> retired) {
   world_.run_for(kSecond);
 }
 
+void Site::begin_drain(NodeId machine) {
+  command_.send(machine, Channel::kUrgent, encode_envelope({stored_.id, msg::NodeRequest{1, msg::Drain{}}}));
+}
+
 void Site::roll() {
   own_files.clear();
   for (const NodeId machine : listed_) {

@@ -51,6 +51,8 @@ class Site {
   std::map<NodeId, std::vector<NodeId>> own_files;
   // Tells the nodes of the present file, as `cluster up` does, and has them retire those.
   void introduce(std::vector<std::string> retired = {});
+  // By the present command, for as long as that lasts.
+  void begin_drain(NodeId machine);
   // The listed machines, as the nodes of a new run.
   std::vector<NodeSpec> specs() const { return specs_of(listed_); }
   std::vector<NodeSpec> specs_of(const std::vector<NodeId>& machines) const;
