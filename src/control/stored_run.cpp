@@ -118,7 +118,7 @@ struct StoredRun::State {
   }
 
   void read_tail(std::size_t disk, const RecoveredLog& log, const msg::Read& request, msg::Items& answer) {
-    const auto [module, from, known, adopted] = request;
+    const auto [module, from, known, adopted, purpose] = request;
     if (const Tail* tail = tail_in(log, module)) {
       const Tick stop = std::min(answer.limit, confirmed(*tail, module, known));
       read_items(disk, log, tail->blocks(from, stop), answer);
@@ -225,7 +225,7 @@ const std::vector<SavedDigest>& StoredRun::digests(ModuleId module) const {
 }
 
 msg::Items StoredRun::read(std::size_t disk, const msg::Read& request, std::size_t answer_bytes) const {
-  const auto [stream, from, known, adopted] = request;
+  const auto [stream, from, known, adopted, purpose] = request;
   const std::int64_t limit = stream == kLogStream ? progress().entries : progress().saved;
   msg::Items answer{stream, from, {}, std::max(limit, known.tick), true};
   answer.generation = stream == kLogStream ? setup().generation : oldest_sharing(setup(), answer.limit);
