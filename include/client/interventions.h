@@ -17,4 +17,9 @@ Intervention lesion(Group group, Tick tick, std::optional<Tick> until = {});
 // Freezes, scales or sets a projection. It is an intervention of the targets' module.
 Intervention set_projection(const Model& model, ProjectionChange change);
 
+// A reset of the whole model.
+inline Intervention reset(Reset terms = {{Reset::kWeights}}) {
+  return {.kind = Intervention::Kind::kReset, .reset = std::move(terms)};
+}
+
 }  // namespace myelin

@@ -54,4 +54,9 @@ TimedIntervention changing_projection(const Model& model, std::uint32_t projecti
                      {projection, learning, scale, flat(weights), {keys.data(), keys.data() + keys.size()}}));
 }
 
+TimedIntervention resetting(const Model& /*model*/, Tick tick, const std::set<std::string>& kept,
+                            std::optional<std::uint64_t> seed) {
+  return {tick, reset({kept, seed})};
+}
+
 }  // namespace myelin::python

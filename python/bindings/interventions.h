@@ -1,4 +1,4 @@
-// The methods set(), silence() and set_projection(), for a run and for a trial.
+// The methods set(), silence(), set_projection() and reset(), for a run and for a trial.
 #pragma once
 
 #include "bindings.h"
@@ -30,6 +30,8 @@ TimedIntervention silencing(const Model& model, const std::string& group, const 
 TimedIntervention changing_projection(const Model& model, std::uint32_t projection, Time time,
                                       std::optional<bool> learning, std::optional<double> scale,
                                       const Sample& weights, const Keys& keys);
+TimedIntervention resetting(const Model& model, Tick tick, const std::set<std::string>& kept,
+                            std::optional<std::uint64_t> seed);
 
 // model_of(self) gives the model, and intervene(self, timed) what the methods return.
 template <class Self>
@@ -41,7 +43,8 @@ void def_interventions(py::class_<Self>& type, auto model_of, auto intervene) {
   };
   type.def("set", method(setting))
       .def("silence", method(silencing))
-      .def("set_projection", method(changing_projection));
+      .def("set_projection", method(changing_projection))
+      .def("reset", method(resetting));
 }
 
 }  // namespace myelin::python

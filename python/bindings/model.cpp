@@ -105,10 +105,12 @@ Intervention unpack(const Model& model, const Packed& packed) {
   return intervention;
 }
 
-// Its module, and what it does.
+// Its module, or None for a reset, and what it does.
 py::tuple describe_intervention(const RunFolder& folder, std::uint32_t sensor, const Packed& packed) {
   const Model& model = folder.setup()->model;
-  return py::make_tuple(model.sensors.at(sensor).to.module, describe(unpack(model, packed), model));
+  const Sensor& spec = model.sensors.at(sensor);
+  return py::make_tuple(spec.takes_resets() ? std::nullopt : std::optional(spec.to.module),
+                        describe(unpack(model, packed), model));
 }
 
 // Its module, neurons, delay and duration. None for another kind of intervention.

@@ -115,3 +115,9 @@ def _numbers(values: ArrayLike, what: str) -> NDArray[Any]:
     if np.ma.is_masked(values):
         raise InputError(f"{what} takes numbers, not masked ones: use filled() or compressed()")
     return array
+
+
+def seed(value: int) -> int:
+    if isinstance(value, bool) or not hasattr(value, "__index__") or not 0 <= operator.index(value) < 2**63:
+        raise InputError(f"a seed is a whole number from 0 to 2**63 - 1, not {value!r}")
+    return operator.index(value)

@@ -2,7 +2,7 @@
 
 import operator
 from abc import ABC, abstractmethod
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, Generic, TypeVar
 
 import numpy as np
@@ -92,6 +92,20 @@ class Intervening(ABC, Generic[Answer]):
                 self._keys[index] = SynapseKeys(self._first_synapses(index))
             values, keys = self._keys[index].name(values, chosen)
         return self._answer(link.set_projection(index, tick, learning, scale, values, keys))
+
+    def reset(
+        self, tick: int, keep: str | Iterable[str] | None = "weights", seed: int | None = None
+    ) -> Answer:
+        """Puts the whole model back as it began, at `tick` plus the delay that its `resets` declare.
+
+        `keep` names what stays: "weights", and variables of cells. With a `seed`, the noise from there on is
+        that of a trial with this seed. Without one it goes on.
+        """
+        kept = [keep] if isinstance(keep, str) or not isinstance(keep, Iterable | None) else list(keep or ())
+        if not all(isinstance(name, str) for name in kept):
+            raise InputError(f'keep is "weights", a variable of cells, a list of those or None, not {keep!r}')
+        seed = None if seed is None else _arrays.seed(seed)
+        return self._answer(self._for_interventions().reset(_arrays.tick(tick), set(kept), seed))
 
     def _projection(self, index: int) -> int:
         count = len(self.info.projections)

@@ -313,14 +313,16 @@ class Connection(Intervening[Receipt]):
                 )
 
     def interventions(self, start: int = 0, stop: int | None = None) -> Iterator[Intervention]:
-        """The same for set(), set_projection() and silence(), in the order in which they act on a module."""
+        """The same for set(), set_projection(), silence() and reset(), in order for each module."""
         return WholeOrError(self._interventions(_selection(None, start, stop, False), stop))
 
     def _interventions(self, ticks: _core.Selection, stop: int | None) -> Iterator[Intervention]:
         for index, tick, status, packed in self._logged(ticks, stop):
             if index >= len(self.info.sensors):
                 module, text = self._folder.describe_intervention(index, packed)
-                yield Intervention(self.info.modules[module].name, tick, status, text)
+                yield Intervention(
+                    "" if module is None else self.info.modules[module].name, tick, status, text
+                )
 
     def lesions(self) -> list[Lesion]:
         """What the accepted calls of silence() add up to, by the tick in which each lesion begins to act."""

@@ -89,10 +89,18 @@ Group = str | Module | Population
 class Model:
     """Each method adds one table of the model file, and takes that table's keys."""
 
-    def __init__(self, seed: int = 0, *, step: float | None = None) -> None:
-        """`step` is in ms, for every module without its own."""
+    def __init__(
+        self, seed: int = 0, *, step: float | None = None, resets: Mapping[str, int] | None = None
+    ) -> None:
+        """`step` is in ms, for every module without its own.
+
+        With `resets`, as in {"deadline": 0, "delay": 0}, its runs and trials take reset().
+        """
         self.seed = seed
-        self._tables = Table("model", {} if step is None else {"step": _plain(step)})
+        keys = {"step": step, "resets": resets}
+        self._tables = Table(
+            "model", {key: _plain(value) for key, value in keys.items() if value is not None}
+        )
 
     def cell(
         self,

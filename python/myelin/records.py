@@ -200,7 +200,7 @@ class Input(NamedTuple):
 
 
 class Intervention(NamedTuple):
-    module: str
+    module: str  # empty for a reset
     tick: int
     status: Status
     text: str  # such as "set v1.exc[0:10] i_offset=0.5"

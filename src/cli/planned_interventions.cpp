@@ -75,7 +75,7 @@ std::vector<entry::Seal> PlannedInterventions::seals(const Model& model, Tick at
   const auto add = [&](Tick tick, Intervention intervention) {
     if (const std::string fault = fault_in(intervention, model); !fault.empty()) throw InputError(fault);
     snap_times(intervention, model);
-    const std::uint32_t sensor = interventions_of(model, intervention.group.module);
+    const std::uint32_t sensor = sensor_for(intervention, model);
     seals.push_back({sensor, at, at, {{tick, pack_intervention(intervention, seals.size())}}});
   };
   // A fraction names a step within the tick.

@@ -335,7 +335,7 @@ Receipt Connection::intervene(Tick tick, Intervention intervention) {
   if (const std::string fault = fault_in(intervention, setup().model); !fault.empty())
     throw InputError(fault);
   snap_times(intervention, setup().model);
-  const std::uint32_t sensor = interventions_of(setup().model, intervention.group.module);
+  const std::uint32_t sensor = sensor_for(intervention, setup().model);
   std::vector<float> packed = pack_intervention(intervention, next_stamp());
   check_sample(setup(), sensor, tick, packed);
   give_warnings();
@@ -352,7 +352,9 @@ const std::shared_ptr<Session>& Connection::session_of(std::uint32_t sensor) con
 Receipt Connection::submit(std::uint32_t index, Sample sample, Route route) {
   const Sensor& sensor = setup().model.sensors[index];
   std::string single;
-  if (sensor.takes_interventions()) {
+  if (sensor.takes_resets()) {
+    single = fmt::format("the reset for tick {}", sample.tick);
+  } else if (sensor.takes_interventions()) {
     single = fmt::format("the intervention in module {} for tick {}",
                          setup().model.modules[sensor.to.module].name, sample.tick);
   } else if (route == Route::kInTurn) {

@@ -30,17 +30,22 @@ struct Header {
   std::vector<float> sensor_rates;
   Bytes interventions;
   Learning::State learning;
+  std::optional<Reseeding> reset_noise;
+  std::vector<std::vector<float>> last_samples;
   MYELIN_FIELDS(numerics_version, tick, first_tick, sensor_currents, actuator_rates, histories, sensor_rates,
-                interventions, learning)
+                interventions, learning, reset_noise, last_samples)
 };
 
-// A module that has no sensors' rates, interventions or learning leaves those out, so that its checkpoints
-// are the same bytes in every release with these numerics.
+// A module that has no sensors' rates, interventions, learning or resets leaves those out, so that its
+// checkpoints are the same bytes in every release with these numerics.
 void append_header(Bytes& bytes, const Header& header, const Learning& learning) {
   const auto basics = std::tie(header.numerics_version, header.tick, header.first_tick,
                                header.sensor_currents, header.actuator_rates, header.histories);
   const auto with_inputs = std::tuple_cat(basics, std::tie(header.sensor_rates, header.interventions));
-  if (!learning.empty()) {
+  if (!header.last_samples.empty()) {
+    append_encoded(bytes, std::tuple_cat(with_inputs, std::make_tuple(learning.save(), header.reset_noise,
+                                                                      std::cref(header.last_samples))));
+  } else if (!learning.empty()) {
     // Not by way of the header: this is on the tick path, and each copy would take fresh memory.
     append_encoded(bytes, std::tuple_cat(with_inputs, std::make_tuple(learning.save())));
   } else if (!header.sensor_rates.empty() || !header.interventions.empty()) {
@@ -62,6 +67,8 @@ Bytes ModuleEngine::save_unlearnt(Bytes room) const {
   for (const History& history : histories_) header.histories.push_back(history.steps());
   header.sensor_rates = source_sensors_.held();
   header.interventions = interventions_.save();
+  header.reset_noise = seeds_.reset;
+  header.last_samples = last_samples_;
   std::uint64_t length = 0;
   Bytes bytes = std::move(room);
   bytes.assign(sizeof length, 0);
@@ -88,6 +95,13 @@ void ModuleEngine::load(ByteView state) {
   MYELIN_WELL_FORMED(header.numerics_version == numerics_);
   MYELIN_WELL_FORMED(header.first_tick >= 0 && header.tick >= header.first_tick &&
                      header.tick <= limits::kTick / steps_);
+  MYELIN_WELL_FORMED(!header.reset_noise ||
+                     (header.reset_noise->tick >= 0 && header.reset_noise->tick <= header.first_tick));
+  MYELIN_WELL_FORMED(header.last_samples.size() == last_samples_.size());
+  for (std::size_t index = 0; const std::vector<float>& sample : header.last_samples) {
+    const Sensor& sensor = model_.sensors[wiring_.sensors[index++]];
+    MYELIN_WELL_FORMED(sample.empty() || (sensor.holds() && sample.size() == sensor.channels));
+  }
   MYELIN_WELL_FORMED(header.sensor_currents.size() == stimuli_.held().size());
   MYELIN_WELL_FORMED(header.actuator_rates.size() == readout_.rates().size());
   MYELIN_WELL_FORMED(header.histories.size() == histories_.size());
@@ -104,6 +118,7 @@ void ModuleEngine::load(ByteView state) {
   tick_ = opened_ = header.tick;
   digested_ = -1;
   first_tick_ = header.first_tick;
+  last_samples_ = std::move(header.last_samples);
   stimuli_.held() = std::move(header.sensor_currents);
   readout_.rates() = std::move(header.actuator_rates);
   for (std::size_t index = 0; index < histories_.size(); ++index) {
@@ -115,17 +130,28 @@ void ModuleEngine::load(ByteView state) {
   }
   if (!learnt.empty()) learnt_.load(learnt);
   learning_.load(std::move(header.learning), tick_ * steps_);
+  if (std::exchange(seeds_.reset, header.reset_noise) || seeds_.reset) follow_seeds();
+  restore_inputs();
+}
+
+// From the histories.
+void ModuleEngine::restore_inputs() {
   delivery_.restore(tick_ * steps_);
   for (SliceInput& input : slice_inputs_) input.restore(tick_ * steps_);
   if (fresh_input_) fresh_input_->restore(tick_ * steps_);
 }
 
 void ModuleEngine::reseed(std::uint64_t seed) {
-  stimuli_.reseed(seed);
-  sources_.reseed(seed);
-  learning_.reseed(seed);
+  seeds_.from_start = seed;
+  follow_seeds();
+}
+
+void ModuleEngine::follow_seeds() {
+  stimuli_.reseed(seeds_);
+  sources_.reseed(seeds_);
+  learning_.reseed(seeds_);
   for (const CellGroup& group : groups_) {
-    if (group.own) group.own->reseed(seed);
+    if (group.own) group.own->reseed(seeds_);
   }
 }
 
@@ -146,6 +172,7 @@ Digest ModuleEngine::digest() const {
   }
   Digest digest = hash(bytes_of(parts), tick_);
   digest = hash(bytes_of(std::vector{first_tick_}), digest);
+  if (seeds_.reset) digest = hash(encode(*seeds_.reset), digest);
   digest = hash(bytes_of(stimuli_.held()), digest);
   if (!source_sensors_.held().empty()) digest = hash(bytes_of(source_sensors_.held()), digest);
   digest = learning_.digest(interventions_.digest(digest));

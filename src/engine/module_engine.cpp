@@ -51,7 +51,9 @@ std::vector<CellGroup> build_groups(const Model& model, ModuleId module, const S
 
 ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId module,
                            const EngineOptions& options, Parallel& parallel)
-    : tick_(options.first_tick),
+    : model_(model),
+      wiring_(wiring.modules[module]),
+      tick_(options.first_tick),
       opened_(options.first_tick),
       first_tick_(options.first_tick),
       numerics_(options.numerics),
@@ -78,6 +80,7 @@ ModuleEngine::ModuleEngine(const Model& model, const Wiring& wiring, ModuleId mo
   for (const CellGroup& group : groups_) {
     if (group.own) group.own->fails_unless_finite = options.fails_unless_finite;
   }
+  if (model.takes_resets()) keep_beginning();
 }
 
 InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, ModuleId module,
@@ -90,7 +93,7 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
   histories_.resize(links_.size() + 1);
   const std::vector<std::uint32_t>& projections = wiring.modules[module].projections;
   auto built = build_bundles(model, projections, layout_, parallel, options.lists, numerics_);
-  const auto origins_of = [&](const Group& group) {
+  const auto origins_of = [this, &model, module](const Group& group) {
     std::vector<InputChannels::Origin> origins;
     for (const Share& sources : shares_of(model, group)) {
       const std::size_t link = std::ranges::find(links_, sources.part, &Link::source) - links_.begin();

@@ -83,7 +83,8 @@ class ModuleEngine final : public Engine {
   // In module_step.cpp.
   Step present_step() const { return (opened_ - 1) * steps_ + step_; }
   bool is_last_round() const { return step_ + round_ == steps_; }
-  void take_in(const Intake& intake);
+  // Returns what of it acts.
+  const Intake& take_in(const Intake& intake);
   void take_samples(const Intake& intake);
   std::size_t open_round(const Intake& intake, unsigned threads);
   std::size_t proceed_in_round();
@@ -104,12 +105,26 @@ class ModuleEngine final : public Engine {
   void close_round();
   void gather(Tick tick, bool only_sent, std::vector<NeuronId>& fired) const;
 
+  // In module_reset.cpp.
+  void keep_beginning();
+  bool brings_reset(const Intake& intake) const {
+    return model_.takes_resets() && !intake.samples.back().empty();
+  }
+  const Intake& follow_resets(const Intake& intake);
+  void reset(const Reset& reset);
+  void reset_cells(const Reset& reset);
+
   // In checkpoint.cpp.
+  void restore_inputs();
+  void follow_seeds();
   Digest digest_of_band(std::uint32_t band) const;
 
+  const Model& model_;
+  const ModuleWiring& wiring_;
   std::atomic<Tick> tick_;
-  Tick opened_;  // the next to open
-  Tick first_tick_;
+  Tick opened_;      // the next to open
+  Tick first_tick_;  // or that of the last reset
+  NoiseSeeds seeds_;
   const std::uint32_t numerics_;
   const unsigned threads_;
   const std::uint32_t steps_;  // in a tick
@@ -155,6 +170,11 @@ class ModuleEngine final : public Engine {
   std::array<OpenTick, 2> open_ticks_;  // by parity
   std::vector<Digest> band_digests_;
   Tick digested_ = -1;  // the tick at whose start they were right
+  // If the model takes resets.
+  std::vector<std::vector<float>> first_cells_;  // by array and own slot
+  Bytes first_learnt_;
+  std::vector<std::vector<float>> last_samples_;  // of the sensors that hold them
+  Intake heeded_;
 };
 
 }  // namespace myelin::engine

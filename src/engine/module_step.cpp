@@ -61,9 +61,9 @@ void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& para
       for (std::size_t index = next++; index < count; index = next++) body(index);
     });
   };
-  take_in(intake);
+  const Intake& heeded = take_in(intake);
   for (;; step_ += round_) {
-    for (std::size_t pieces = open_round(step_ == 0 ? intake : no_intake_, threads); pieces > 0;
+    for (std::size_t pieces = open_round(step_ == 0 ? heeded : no_intake_, threads); pieces > 0;
          pieces = proceed_in_round())
       share_out(pieces, [this](std::size_t piece) { work(piece); });
     if (steps_ > 1) {
@@ -84,10 +84,10 @@ void ModuleEngine::relearn(const Intake& intake, std::span<const NeuronId> fired
   const FloatMode mode;
   MYELIN_CHECK(opened_ == tick_);
   const unsigned threads = std::min(parallel.width(), threads_);
-  take_in(intake);
+  const Intake& heeded = take_in(intake);
   deal_by_step(fired);
   for (; step_ < steps_; ++step_) {
-    const Intake& taken = step_ == 0 ? intake : no_intake_;
+    const Intake& taken = step_ == 0 ? heeded : no_intake_;
     take_samples(taken);
     for (std::size_t pieces = learning_.open(present_step(), taken, threads, false); pieces > 0;
          pieces = learning_.proceed())
@@ -104,27 +104,31 @@ void ModuleEngine::relearn(const Intake& intake, std::span<const NeuronId> fired
 bool ModuleEngine::may_overlap(const Intake& intake) const {
   return steps_ == 1 && !hears_own_last_tick_ && learning_.empty() && !fresh_input_ &&
          !projection_changes_.delivers() && !source_sensors_.acts_on(intake.samples) &&
-         !interventions_.acts_on(intake.samples);
+         !interventions_.acts_on(intake.samples) && !brings_reset(intake);
 }
 
-void ModuleEngine::take_in(const Intake& intake) {
+const Intake& ModuleEngine::take_in(const Intake& intake) {
   const FloatMode mode;
   MYELIN_CHECK(intake.links.size() == links_.size() && intake.samples.size() == no_intake_.samples.size());
   MYELIN_CHECK(opened_ - tick_ <= (may_overlap(intake) ? 1 : 0));
   for (std::size_t link = 0; const auto& [sent, neurons] : intake.links) {
     MYELIN_CHECK(sent == opened_ - links_[link]->reach);
-    MYELIN_WELL_FORMED(sent >= first_tick_ || neurons.empty());
+    MYELIN_WELL_FORMED(sent >= first_tick_ || neurons.empty() || model_.takes_resets());
     MYELIN_CHECK(ascend_within(neurons, *links_[link]));
-    histories_[link].put_tick(sent, neurons, links_[link]->source_steps, steps_);
+    static const std::vector<NeuronId> kCancelled;
+    histories_[link].put_tick(sent, sent >= first_tick_ ? neurons : kCancelled, links_[link]->source_steps,
+                              steps_);
     ++link;
   }
-  interventions_.take(intake.samples);
-  stimuli_.hold(intake.samples);
+  const Intake& heeded = model_.takes_resets() ? follow_resets(intake) : intake;
+  interventions_.take(heeded.samples);
+  stimuli_.hold(heeded.samples);
   OpenTick& shared = open_ticks_[opened_++ % 2];
   shared.sensor_currents = stimuli_.held();
   shared.probes.assign(readout_.probe_values(), 0);
   step_ = 0;
   for (std::vector<NeuronId>& fired : fired_by_step_) fired.clear();
+  return heeded;
 }
 
 void ModuleEngine::take_samples(const Intake& intake) {
@@ -174,8 +178,7 @@ std::size_t ModuleEngine::pieces_or_slices(std::size_t pieces) {
 }
 
 std::size_t ModuleEngine::open(const Intake& intake) {
-  take_in(intake);
-  return pieces_or_slices(open_round(intake, threads_));
+  return pieces_or_slices(open_round(take_in(intake), threads_));
 }
 
 void ModuleEngine::work(std::size_t piece) {

@@ -63,7 +63,7 @@ void LocalRun::supply(std::vector<Supply> samples) {
 void LocalRun::intervene(Tick tick, Intervention intervention) {
   if (const std::string fault = fault_in(intervention, model_); !fault.empty()) throw InputError(fault);
   snap_times(intervention, model_);
-  std::deque<Supply>& waiting = waiting_[interventions_of(model_, intervention.group.module)];
+  std::deque<Supply>& waiting = waiting_[sensor_for(intervention, model_)];
   if (tick < this->tick())
     throw InputError(fmt::format("the trial is at tick {}, which is past {}", this->tick(), tick));
   if (tick >= kMaxTick) throw InputError(fmt::format("tick {} is past the end of any run", tick));

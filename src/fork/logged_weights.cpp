@@ -8,7 +8,7 @@ namespace myelin {
 
 LoggedWeights::LoggedWeights(const Setup& run, std::span<const ModuleId> modules) : run_(run) {
   for (std::uint32_t index = 0; const Sensor& sensor : run.model.sensors) {
-    if (sensor.takes_interventions() && std::ranges::count(modules, sensor.to.module) > 0)
+    if (sensor.kind == Sensor::Kind::kInterventions && std::ranges::count(modules, sensor.to.module) > 0)
       sensors_.push_back(index);
     ++index;
   }

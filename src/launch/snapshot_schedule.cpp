@@ -19,9 +19,7 @@ constexpr double kMostUnaskedSnapshots = 512;
 
 // An intervention may set any of these weights, which are part of the state from then on.
 double settable_bytes(const Model& model, const Part& part) {
-  const auto can_set = [&](const Sensor& sensor) {
-    return sensor.takes_interventions() && sensor.to.module == part.module;
-  };
+  const auto can_set = [&](const Sensor& sensor) { return sensor.intervenes_in(part.module); };
   if (std::ranges::none_of(model.sensors, can_set)) return 0;
   double synapses = 0;
   for (const Projection& projection : model.projections) {

@@ -193,9 +193,12 @@ void check_sensors(const Model& model) {
   std::size_t channels = 0;
   std::int64_t intervened = -1;  // the last module that takes interventions
   for (const Sensor& sensor : model.sensors) {
-    MYELIN_WELL_FORMED(sensor.kind <= Sensor::Kind::kLevel && sensor.channels <= limits::kSourceChannels);
+    MYELIN_WELL_FORMED(sensor.kind <= Sensor::Kind::kResets && sensor.channels <= limits::kSourceChannels);
     check_ranges(model, sensor.to, [&](Cell cell) { return sensor.drives(cell); });
-    if (sensor.takes_interventions()) {
+    if (sensor.takes_resets()) {
+      MYELIN_WELL_FORMED(&sensor == &model.sensors.back() && sensor.name == kResetsName &&
+                         sensor.channels == 1);
+    } else if (sensor.takes_interventions()) {
       const ModuleSpec& module = model.modules[sensor.to.module];
       MYELIN_WELL_FORMED(sensor.name == module.name + kInterventionsSuffix &&
                          sensor.to.size() == module.size());

@@ -88,17 +88,46 @@ std::string fault_in_set(const Intervention& set, const ModuleSpec& module) {
   return set.spike_ticks.empty() ? "" : fault_in_spike_ticks(set, module);
 }
 
+std::string fault_in_reset(const Reset& reset, const Model& model) {
+  std::set<std::string_view> known = {Reset::kWeights};
+  for (const ModuleSpec& module : model.modules) {
+    for (const Population& population : module.populations) {
+      const CellSpec spec = spec_of(population);
+      known.insert(spec.variables.begin(), spec.variables.end());
+    }
+  }
+  for (const std::string& name : reset.kept) {
+    if (!known.contains(name))
+      return "a reset keeps the weights or variables of cells: " +
+             unknown_name("name", name, {known.begin(), known.end()});
+  }
+  return {};
+}
+
 }  // namespace
 
-std::uint32_t interventions_of(const Model& model, ModuleId module) {
-  const auto found = std::ranges::find_if(model.sensors, [&](const Sensor& sensor) {
-    return sensor.takes_interventions() && sensor.to.module == module;
-  });
+bool takes(const Sensor& sensor, const Intervention& intervention) {
+  return intervention.reset ? sensor.takes_resets() : sensor.intervenes_in(intervention.group.module);
+}
+
+std::string describe_interventions(const Sensor& sensor, const Model& model) {
+  if (sensor.takes_resets()) return "the model's resets";
+  return "the interventions of module " + model.modules[sensor.to.module].name;
+}
+
+std::uint32_t sensor_for(const Intervention& intervention, const Model& model) {
+  const auto found =
+      std::ranges::find_if(model.sensors, [&](const Sensor& sensor) { return takes(sensor, intervention); });
   if (found != model.sensors.end()) return found - model.sensors.begin();
+  if (intervention.reset) {
+    throw InputError(
+        "the model takes no resets: it must declare resets = { deadline = 0, delay = 0 }, or the like, which "
+        "in Python is an argument of Model()");
+  }
   throw InputError(fmt::format(
       "module \"{}\" takes no interventions: it must declare interventions = {{ deadline = 5, delay = 20 }}, "
       "or the like",
-      model.modules[module].name));
+      model.modules[intervention.group.module].name));
 }
 
 Group picked(const Group& group, std::span<const std::int64_t> indices) {
@@ -121,7 +150,11 @@ Group picked(const Group& group, std::span<const std::int64_t> indices) {
 }
 
 std::string fault_in(const Intervention& intervention, const Model& model) {
-  if (intervention.kind > Intervention::Kind::kProjection || !is_well_formed(intervention.group, model) ||
+  if (intervention.kind == Intervention::Kind::kReset && intervention.reset && !intervention.change &&
+      intervention.group.ranges.empty())
+    return fault_in_reset(*intervention.reset, model);
+  if (intervention.kind > Intervention::Kind::kProjection || intervention.reset ||
+      !is_well_formed(intervention.group, model) ||
       intervention.change.has_value() != (intervention.kind == Intervention::Kind::kProjection))
     return "not an intervention";
   if (const std::uint32_t steps = model.steps_of(intervention.group); intervention.step >= steps)
@@ -148,6 +181,10 @@ void snap_times(Intervention& intervention, const Model& model) {
 
 std::string describe(const Intervention& intervention, const Model& model) {
   MYELIN_WELL_FORMED(fault_in(intervention, model).empty());
+  if (const std::optional<Reset>& reset = intervention.reset) {
+    return fmt::format("reset keep=[{}]{}", fmt::join(reset->kept, " "),
+                       reset->seed ? fmt::format(" seed={}", *reset->seed) : "");
+  }
   const ModuleSpec& module = model.modules[intervention.group.module];
   const std::string from = intervention.step == 0 ? "" : fmt::format(" from step {}", intervention.step);
   if (intervention.change) return describe(*intervention.change) + from;

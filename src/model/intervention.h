@@ -2,17 +2,26 @@
 // does.
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "model/projection_change.h"
 
 namespace myelin {
 
+// Puts the whole model back as it began.
+struct Reset {
+  static constexpr const char* kWeights = "weights";
+  std::set<std::string> kept;         // kWeights, and variables of cells
+  std::optional<std::uint64_t> seed;  // with which the noise begins again
+  MYELIN_FIELDS(kept, seed)
+};
+
 struct Intervention {
-  enum class Kind : std::uint8_t { kSet, kSilence, kProjection };
+  enum class Kind : std::uint8_t { kSet, kSilence, kProjection, kReset };
   Kind kind = Kind::kSet;
   // Its ranges ascend and lie within one population each, but need not adjoin. For kProjection, its
-  // targets.
+  // targets. For kReset, none.
   Group group;
   // kSet. By parameter or variable: one value for all of the group's neurons, or one for each.
   std::map<std::string, std::vector<double>> values;
@@ -23,12 +32,16 @@ struct Intervention {
   // Not for kSilence. The step within its tick from which it acts.
   std::uint32_t step = 0;
   std::optional<ProjectionChange> change;  // kProjection
+  std::optional<Reset> reset;              // kReset
   static constexpr std::size_t kFixedFields = 5;
-  MYELIN_FIELDS(kind, group, values, spike_ticks, duration, step, change)
+  MYELIN_FIELDS(kind, group, values, spike_ticks, duration, step, change, reset)
 };
 
-// The index, among the sensors, of the one that takes a module's interventions. Throws InputError.
-std::uint32_t interventions_of(const Model& model, ModuleId module);
+// The index, among the sensors, of the one that takes it. Throws InputError.
+std::uint32_t sensor_for(const Intervention& intervention, const Model& model);
+bool takes(const Sensor& sensor, const Intervention& intervention);
+// Such as "the interventions of module v1", for a sensor that takes some.
+std::string describe_interventions(const Sensor& sensor, const Model& model);
 // Some of a group's neurons, by ascending index within it. Throws InputError.
 Group picked(const Group& group, std::span<const std::int64_t> indices);
 

@@ -157,8 +157,8 @@ Model load_model(const std::filesystem::path& file) { return parse_model(read_to
 Model parse_model(std::string_view text, const std::filesystem::path& file) {
   const toml::table document = parse_toml(text, file);
   const Field root(document, "the model");
-  root.allow_only(
-      {"seed", "step", "cell", "synapse", "module", "projection", "stimulus", "sensor", "actuator", "probe"});
+  root.allow_only({"seed", "step", "resets", "cell", "synapse", "module", "projection", "stimulus", "sensor",
+                   "actuator", "probe"});
   Model model;
   if (const auto seed = root.find("seed")) model.seed = seed->whole(0, INT64_MAX);
   model.modules = read_modules(root);
@@ -167,6 +167,8 @@ Model parse_model(std::string_view text, const std::filesystem::path& file) {
   model.sensors = read_sensors(
       named_tables(root, "sensor", {"name", "to", "kind", "channels", "gain", "deadline", "delay"}),
       root.tables("module"), modulated_groups(root), groups);
+  if (const auto resets = root.find("resets"))
+    model.sensors.push_back(read_resets(*resets, model.modules[0]));
   model.actuators = read_actuators(root, groups);
   std::map<ModuleId, std::size_t> probed;
   for (const Field& table : root.tables("probe")) read_probe(table, groups, probed, model);

@@ -172,9 +172,10 @@ struct Stimulus {
 };
 
 // A stream of inputs. Those of kInterventions stand for modules' declarations: they come last, and are named
-// after their modules. One of kLevel modulates synapses into its `to`, and changes no cell.
+// after their modules. After them may come the model's one of kResets, which acts on all modules, though its
+// `to` is the first. One of kLevel modulates synapses into its `to`, and changes no cell.
 struct Sensor {
-  enum class Kind : std::uint8_t { kCurrent, kRate, kSpikes, kInterventions, kLevel };
+  enum class Kind : std::uint8_t { kCurrent, kRate, kSpikes, kInterventions, kLevel, kResets };
   std::string name;
   Group to;
   std::uint32_t channels = 1;
@@ -184,7 +185,9 @@ struct Sensor {
   Kind kind = Kind::kCurrent;
   MYELIN_FIELDS(name, to, channels, gain, deadline, delay, kind)
 
-  bool takes_interventions() const { return kind == Kind::kInterventions; }
+  bool takes_interventions() const { return kind == Kind::kInterventions || takes_resets(); }
+  bool takes_resets() const { return kind == Kind::kResets; }
+  bool intervenes_in(ModuleId module) const { return kind == Kind::kInterventions && to.module == module; }
   // Rather than spike sources.
   bool reaches_cells() const { return kind == Kind::kCurrent || kind == Kind::kLevel; }
   // A sample then has a value for each channel, and acts until the next. Otherwise it has any number.
@@ -198,6 +201,7 @@ struct Sensor {
 // As the model file has them.
 inline constexpr std::array<std::string_view, 5> kSensorKinds = {"current", "rate", "spikes", "", "level"};
 inline constexpr const char* kInterventionsSuffix = ".interventions";
+inline constexpr const char* kResetsName = "model.resets";
 
 struct Actuator {
   std::string name;
@@ -253,6 +257,7 @@ struct Model {
   std::vector<Reseeding> reseedings;  // in order of time
   MYELIN_FIELDS(seed, modules, projections, stimuli, sensors, actuators, probes, parts, reseedings)
 
+  bool takes_resets() const { return !sensors.empty() && sensors.back().takes_resets(); }
   ModuleId part_count() const { return parts.empty() ? modules.size() : parts.size(); }
   Part part(ModuleId id) const { return parts.empty() ? Part{id, {0, modules[id].size()}} : parts[id]; }
   const ModuleSpec& module_of(ModuleId id) const { return modules[part(id).module]; }

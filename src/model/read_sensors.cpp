@@ -98,6 +98,15 @@ std::uint32_t read_channels(const Field& table, const Group& group, std::uint32_
   return channels;
 }
 
+Sensor read_resets(const Field& table, const ModuleSpec& first_module) {
+  table.allow_only({"deadline", "delay"}, "resets key");
+  Sensor sensor{.name = kResetsName, .kind = SensorKind::kResets};
+  for (const Population& population : first_module.populations)
+    sensor.to.ranges.push_back(population.neurons);
+  read_lookahead(table, sensor);
+  return sensor;
+}
+
 std::vector<Sensor> read_sensors(const std::vector<Field>& tables, const std::vector<Field>& module_tables,
                                  const std::map<std::string, Field>& modulated, GroupReader& groups) {
   const std::vector<ModuleSpec>& modules = groups.modules();

@@ -9,6 +9,9 @@ namespace myelin {
 std::vector<Sensor> read_sensors(const std::vector<Field>& tables, const std::vector<Field>& module_tables,
                                  const std::map<std::string, Field>& modulated, GroupReader& groups);
 
+// The sensor that stands for the model's `resets`.
+Sensor read_resets(const Field& table, const ModuleSpec& first_module);
+
 // Of a sensor or an actuator.
 std::uint32_t read_channels(const Field& table, const Group& group, std::uint32_t standard = 1);
 

@@ -7,8 +7,11 @@
 namespace myelin {
 
 // The whole modules that a sensor acts on: that of its `to`, and those whose learning it modulates.
+// Resets act on all.
 inline std::set<ModuleId> modules_reached(const Model& model, const Sensor& sensor) {
   std::set<ModuleId> modules = {sensor.to.module};
+  for (ModuleId module = 0; sensor.takes_resets() && module < model.modules.size(); ++module)
+    modules.insert(module);
   for (const Projection& projection : model.projections) {
     if (!projection.plasticity || !projection.plasticity->modulator) continue;
     const auto index = projection.plasticity->modulator->sensor;

@@ -47,6 +47,8 @@ std::vector<std::set<ModuleId>> targets_of_sensors(const Model& model) {
     for (const Share& share : shares_of(model, group)) targets[sensor].insert(share.part);
   };
   for (std::uint32_t index = 0; index < model.sensors.size(); ++index) add(index, model.sensors[index].to);
+  for (ModuleId part = 0; model.takes_resets() && part < model.part_count(); ++part)
+    targets.back().insert(part);
   for (const Projection& projection : model.projections) {
     if (!projection.plasticity || !projection.plasticity->modulator) continue;
     if (const auto sensor = projection.plasticity->modulator->sensor) add(*sensor, projection.to);

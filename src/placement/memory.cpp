@@ -71,9 +71,14 @@ double least_bytes(const Model& model, const Wiring& wiring, ModuleId module) {
   const NeuronRange neurons = model.part(module).neurons;
   const std::uint32_t steps = model.module_of(module).steps;
   double bytes = kNeuronBytes * neurons.size();
-  for (const std::uint32_t index : wiring.modules[module].projections)
-    bytes +=
-        least_bytes(model.projections[index], clipped(model.projections[index].to, neurons).size(), steps);
+  for (const std::uint32_t index : wiring.modules[module].projections) {
+    const Projection& projection = model.projections[index];
+    const double targets = clipped(projection.to, neurons).size();
+    bytes += least_bytes(projection, targets, steps);
+    // A reset may want the first weights back.
+    if (model.takes_resets() && projection.learns())
+      bytes += kWeightBytes * projection.synapses() * targets / projection.to.size();
+  }
   return bytes;
 }
 

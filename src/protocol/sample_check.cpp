@@ -31,7 +31,7 @@ std::string fault_in_intervention(const Model& model, const Sensor& sensor, std:
   }
   try {
     const std::vector<Intervention> unpacked = unpack_interventions(values);
-    MYELIN_WELL_FORMED(unpacked.size() == 1 && unpacked[0].group.module == sensor.to.module);
+    MYELIN_WELL_FORMED(unpacked.size() == 1 && takes(sensor, unpacked[0]));
     return fault_in(unpacked[0], model);
   } catch (const DecodeError&) {
     return "not an intervention";

@@ -51,6 +51,13 @@ class Evidence:
         split = (row.split(",") for row in self.record["inputs"])
         return {(sensor, int(tick)): (status, values) for sensor, tick, status, values in split}
 
+    def resets(self):
+        """The ticks of the accepted ones."""
+        split = (row.split(",") for row in self.record["inputs"])
+        return [
+            int(tick) for sensor, tick, status, _ in split if (sensor, status) == (witness.RESETS, "accepted")
+        ]
+
     def rows_for(self, session):
         if session.role == "reader":
             return self.record[session.subject]
@@ -98,7 +105,9 @@ def check_witness(evidence):
         for (sensor, tick), (status, values) in evidence.inputs().items()
         if (sensor, status) == (witness.SENSOR, "accepted")
     }
-    predicted = witness.Prediction(accepted, max([evidence.end, *map(tick_of, echoes)]) + 1)
+    predicted = witness.Prediction(
+        accepted, max([evidence.end, *map(tick_of, echoes)]) + 1, evidence.resets()
+    )
     ticks = range(evidence.end)
     spikes = (row for tick in ticks for row in predicted.spikes(tick))
     yield from first_difference("the witness's spikes", evidence.record["spikes"], spikes)

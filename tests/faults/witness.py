@@ -10,6 +10,7 @@ counting alone. That checks delays and exactly-once delivery without trusting th
 """
 
 import argparse
+import bisect
 import itertools
 import os
 import re
@@ -28,6 +29,8 @@ SENSOR_DELAY, THRESHOLD = 20, 0.45
 HIDDEN_DELAY, EXIT_DELAY = 2, 7
 # Weight and delay by source. With these weights, a spike that is lost or doubled changes the sum.
 TALLY = {"entry": (1, 255), "hidden": (4, 1), "exit": (16, 3)}
+RESETS, RESET_DELAY = "model.resets", 12
+TAKES_RESETS = f"\n[resets]\ndeadline = 5\ndelay = {RESET_DELAY}\n"
 RECORDED = ["entry", "exit"]
 
 # Two and a half million weights, which make ten pages. Few sources fire, so that it is cheap.
@@ -178,19 +181,28 @@ def model(nodes, neurons=1000, seed=1, whole_brain=False):
 
 
 class Prediction:
-    """What the circuit must do, given the values of the accepted samples by tick."""
+    """What the circuit must do, given the values of the accepted samples by tick, and accepted resets' ticks.
 
-    def __init__(self, accepted, ticks):
+    A reset cancels the spikes that are under way, and the sensor's input for earlier ticks.
+    """
+
+    def __init__(self, accepted, ticks, resets=()):
         self.entry = []
+        self.beginnings = [0, *sorted(tick + RESET_DELAY for tick in resets)]
         firing = [False] * CHANNELS
         for tick in range(ticks):
             if sample := accepted.get(tick - SENSOR_DELAY):
                 firing = [float(value) >= THRESHOLD for value in sample.split()]
-            self.entry.append(firing)
+            is_cancelled = tick - SENSOR_DELAY < self.beginning(tick) - RESET_DELAY
+            self.entry.append([False] * CHANNELS if is_cancelled else firing)
 
-    def fires(self, module, tick):
-        tick -= {"entry": 0, "hidden": HIDDEN_DELAY, "exit": HIDDEN_DELAY + EXIT_DELAY}[module]
-        return self.entry[tick] if tick >= 0 else [False] * CHANNELS
+    def beginning(self, tick):
+        return self.beginnings[bisect.bisect_right(self.beginnings, tick) - 1]
+
+    def fires(self, module, tick, delay=0):
+        """Or, with a delay, whose spikes arrive after that."""
+        cause = tick - delay - {"entry": 0, "hidden": HIDDEN_DELAY, "exit": HIDDEN_DELAY + EXIT_DELAY}[module]
+        return self.entry[cause] if cause >= self.beginning(tick) else [False] * CHANNELS
 
     def spikes(self, tick):
         return [
@@ -201,7 +213,7 @@ class Prediction:
         ]
 
     def tally(self, tick):
-        arriving = [(weight, self.fires(module, tick - delay)) for module, (weight, delay) in TALLY.items()]
+        arriving = [(weight, self.fires(module, tick, delay)) for module, (weight, delay) in TALLY.items()]
         sums = [sum(weight * fires[neuron] for weight, fires in arriving) for neuron in range(CHANNELS)]
         return [f"{tick},tally,cells,{neuron},v,{value}" for neuron, value in enumerate(sums)]
 

@@ -21,8 +21,10 @@ Interventions::Interventions(const Model& model, const ModuleWiring& wiring, con
       populations_(model.modules[part.module].populations),
       targets_(targets),
       numerics_(numerics) {
-  if (wiring.sensors.empty() || !model.sensors[wiring.sensors.back()].takes_interventions()) return;
-  sample_ = wiring.sensors.size() - 1;
+  const auto sensor = std::ranges::find_if(
+      wiring.sensors, [&](std::uint32_t index) { return model.sensors[index].intervenes_in(part.module); });
+  if (sensor == wiring.sensors.end()) return;
+  sample_ = sensor - wiring.sensors.begin();
   // Now, since drawing them takes many ticks.
   parameters_.resize(populations_.size());
   for (std::uint32_t population = 0; population < populations_.size(); ++population) {
@@ -39,7 +41,8 @@ void Interventions::take(const std::vector<std::vector<float>>& samples) {
   if (!sample_) return;
   taken_ = unpack_interventions(samples[*sample_]);
   for (const Intervention& intervention : taken_)
-    MYELIN_WELL_FORMED(intervention.group.module == part_.module && fault_in(intervention, model_).empty());
+    MYELIN_WELL_FORMED(!intervention.reset && intervention.group.module == part_.module &&
+                       fault_in(intervention, model_).empty());
 }
 
 void Interventions::carry_out(Tick tick, std::uint32_t step) {
@@ -64,6 +67,18 @@ void Interventions::carry_out(Tick tick, std::uint32_t step) {
         end = until == tick ? 0 : std::max(end, until);
     }
   }
+}
+
+void Interventions::follow_rest(std::uint32_t population) {
+  const CellGroup& group = targets_.groups[population];
+  const auto changed = state_.populations.find(population);
+  if (group.own || changed == state_.populations.end() || !changed->second.parameters.contains("v_rest"))
+    return;
+  const Parameters first(model_, part_.module, population, part_.neurons);
+  const Parameters::Values& before = first["v_rest"];
+  const Parameters::Values& now = (*parameters_[population])["v_rest"];
+  for (NeuronId index = 0; index < group.slots.size(); ++index)
+    group.shift_potential(targets_.state, group.slots.first + index, before[index] - now[index]);
 }
 
 void Interventions::silence(Tick tick, std::vector<NeuronId>& fired) const {

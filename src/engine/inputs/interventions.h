@@ -37,6 +37,8 @@ class Interventions {
     return taken_.empty() &&
            std::ranges::all_of(state_.waiting_resets, [](const auto& some) { return some.second.empty(); });
   }
+  // For a population whose potentials have been put back, which count from the model's v_rest.
+  void follow_rest(std::uint32_t population);
   // Takes the spikes of silenced neurons out.
   void silence(Tick tick, std::vector<NeuronId>& fired) const;
 

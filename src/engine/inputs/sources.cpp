@@ -94,8 +94,9 @@ NeuronId* Sources::fire_poisson(const Source& source, NeuronRange neurons, Step 
   const bool shared = source.windows.size() == 1;
   if (shared && is_off(source.own.first)) return fired;
   const NeuronId origin = source.neurons.first;
-  NeuronId* end = fire_at_random(source.limits.data(), {neurons.first - origin, neurons.last - origin},
-                                 source.key.at(step / steps_), step, origin, fired);
+  const auto [key, counter] = source.key.at(step, steps_);
+  NeuronId* end = fire_at_random(source.limits.data(), {neurons.first - origin, neurons.last - origin}, key,
+                                 counter, origin, fired);
   return shared ? end : std::remove_if(fired, end, is_off);
 }
 

@@ -23,9 +23,8 @@ class Sources {
   // Ascending, in `room` for kLargestPiece.
   std::span<const NeuronId> fire(const Piece& piece, Step step, Buffer<NeuronId>& room) const;
 
-  // As in Engine.
-  void reseed(std::uint64_t seed) {
-    for (Source& source : sources_) source.key.reseed(seed);
+  void reseed(const NoiseSeeds& seeds) {
+    for (Source& source : sources_) source.key.reseed(seeds);
   }
 
   // The rest is for populations that have own neurons, and counts from the first of those.

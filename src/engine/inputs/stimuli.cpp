@@ -82,11 +82,11 @@ void Stimuli::add_noise(const Selection& selection, Step step, NeuronRange slots
     const NeuronRange driven = overlap(slots, noise.slots);
     if (is_empty(driven)) continue;
     const auto size = static_cast<float>(std::abs(noise.spec.amplitude));
+    const NoiseKey::Draws draws = noise.key.at(step, steps_);
     state.for_each_inlet(noise.spec.receptors, noise.spec.amplitude < 0, driven,
                          [&](NeuronRange some, std::span<const Inlet> inlets) {
                            for (const auto [inputs, factor] : inlets)
-                             add_poisson(noise.table, noise.key.at(step / steps_), step, some, size * factor,
-                                         inputs);
+                             add_poisson(noise.table, draws.key, draws.counter, some, size * factor, inputs);
                          });
   }
 }
@@ -100,7 +100,8 @@ std::optional<Addend> Stimuli::noise_as_addend(const Selection& selection, Step 
       overlap(slots, noise.slots).size() != slots.size())
     return std::nullopt;
   const std::uint32_t origin = round_down(slots.first, kLanes);
-  count_poisson(noise.table, noise.key.at(step / steps_), step, {origin, slots.last}, scratch);
+  const auto [key, counter] = noise.key.at(step, steps_);
+  count_poisson(noise.table, key, counter, {origin, slots.last}, scratch);
   return Addend{scratch, origin, static_cast<float>(std::abs(noise.spec.amplitude))};
 }
 
@@ -118,8 +119,8 @@ Column Stimuli::currents(const Selection& selection, Step step, std::span<const 
     add_current(driven, static_cast<float>(current.spec.amplitude), scratch, origin);
     if (!current.key) continue;
     // Drawing it again in each step leaves nothing to save.
-    const Step drawn = current.spec.start_of_interval(step);
-    add_normal(current.key->at(drawn / steps_), drawn, driven, current.spec.sd, scratch, origin);
+    const auto [key, counter] = current.key->at(current.spec.start_of_interval(step), steps_);
+    add_normal(key, counter, driven, current.spec.sd, scratch, origin);
   }
   for (const std::uint32_t index : selection.sensors) {
     const SensorInput& sensor = sensors_[index];

@@ -27,11 +27,10 @@ class Stimuli {
 
   Selection select(NeuronRange slots) const;
 
-  // As in Engine.
-  void reseed(std::uint64_t seed) {
-    for (Noise& noise : noises_) noise.key.reseed(seed);
+  void reseed(const NoiseSeeds& seeds) {
+    for (Noise& noise : noises_) noise.key.reseed(seeds);
     for (const Current& current : currents_) {
-      if (current.key) current.key->reseed(seed);
+      if (current.key) current.key->reseed(seeds);
     }
   }
 

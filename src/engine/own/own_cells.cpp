@@ -29,9 +29,8 @@ bool differ(const Parameters::Values& a, const Parameters::Values& b, NeuronRang
 }  // namespace
 
 bool is_settable(const Model& model, ModuleId module) {
-  return std::ranges::any_of(model.sensors, [&](const Sensor& sensor) {
-    return sensor.takes_interventions() && sensor.to.module == module;
-  });
+  return std::ranges::any_of(model.sensors,
+                             [&](const Sensor& sensor) { return sensor.intervenes_in(module); });
 }
 
 equations::StepGraph step_of_population(const Population& population, std::uint32_t steps, bool settable,
@@ -141,12 +140,8 @@ NeuronId* OwnCells::advance(Step step, NeuronRange slots, Column currents, CellS
                             const CellState* fresh, NeuronId* fired) {
   thread_local ProgramFrame frame;
   if (replaced_count_ != 0) drop_replaced(slots, state);
-  const Program::Moment moment{state,
-                               &state,
-                               currents,
-                               step,
-                               static_cast<double>(step) / module_.steps,
-                               key_.at(step / module_.steps)};
+  const Program::Moment moment{
+      state, &state, currents, step, static_cast<double>(step) / module_.steps, key_.at(step, module_.steps)};
   // A step checks only the variables that it changes.
   if (faulty_start_ && fails_unless_finite) {
     const auto [array, slot] = *faulty_start_;
@@ -169,7 +164,7 @@ NeuronId* OwnCells::advance(Step step, NeuronRange slots, Column currents, CellS
     for (const std::uint32_t array : step_.may_overflow) require_finite(array, slots, moment);
   }
   const Program::Moment afterwards{
-      state, fresh, currents, step, static_cast<double>(step + 1) / module_.steps, moment.key};
+      state, fresh, currents, step, static_cast<double>(step + 1) / module_.steps, moment.noise};
   for (const NeuronRange probed : probed_.ranges) {
     if (!is_empty(overlap(slots, probed))) observe(afterwards, overlap(slots, probed), frame);
   }
@@ -230,6 +225,14 @@ std::uint32_t OwnCells::index_of(std::string_view name) const {
   if (variable != cell_.variables.end()) return variable - cell_.variables.begin();
   return step_.variables + (std::ranges::find(cell_.expressions, name, &equations::NamedExpression::name) -
                             cell_.expressions.begin());
+}
+
+std::vector<std::size_t> OwnCells::arrays_of(std::uint32_t variable) const {
+  std::vector<std::size_t> arrays = {variable};
+  if (step_.is_wide) arrays.push_back(step_.state_size() + variable);
+  if (const auto remainder = step_.remainders.find(variable); remainder != step_.remainders.end())
+    arrays.push_back(remainder->second);
+  return arrays;
 }
 
 void OwnCells::set(std::uint32_t variable, std::uint32_t slot, double value, CellState& state) {

@@ -37,13 +37,14 @@ class OwnCells {
   float probed(std::uint32_t index, std::uint32_t slot) const {
     return probed_.values[index][slot - probed_.slots.first];
   }
+  // Those of CellState that hold it.
+  std::vector<std::size_t> arrays_of(std::uint32_t variable) const;
   // Between steps.
   void set(std::uint32_t variable, std::uint32_t slot, double value, CellState& state);
 
   bool fails_unless_finite = true;
 
-  // As in Engine.
-  void reseed(std::uint64_t seed) { key_.reseed(seed); }
+  void reseed(const NoiseSeeds& seeds) { key_.reseed(seeds); }
 
  private:
   struct Probed {

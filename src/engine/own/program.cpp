@@ -14,9 +14,9 @@ Column leaf_column(Op op, std::uint32_t index, const Program::Moment& moment) {
 void draw_uniform(std::uint32_t index, const Program::Moment& moment, std::uint32_t first,
                   std::span<float> numbers) {
   std::array<std::uint32_t, kTileSlots> words;
-  fill_random(moment.key,
-              {first / 4, index, static_cast<std::uint32_t>(moment.step),
-               static_cast<std::uint32_t>(moment.step >> 32)},
+  fill_random(moment.noise.key,
+              {first / 4, index, static_cast<std::uint32_t>(moment.noise.counter),
+               static_cast<std::uint32_t>(moment.noise.counter >> 32)},
               words.data(), numbers.size());
   make_uniform({words.data(), numbers.size()}, numbers.data());
 }

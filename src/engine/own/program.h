@@ -17,7 +17,7 @@ class Program {
     Column currents;
     std::int64_t step;  // since tick 0
     double time;
-    const Key& key;
+    NoiseKey::Draws noise;
   };
 
   // `step` must outlive this. `slots` are the population's own.

@@ -13,11 +13,10 @@ Plasticity in_steps(Plasticity plasticity, std::uint32_t steps) {
 
 }  // namespace
 
-ChangingProjection::ChangingProjection(const TargetPart& part, std::uint32_t index,
-                                       std::span<const Bundle> bundles, Parallel& parallel)
+ChangingProjection::ChangingProjection(const TargetPart& part, std::uint32_t index, PlasticSynapses synapses)
     : index_(index),
       spec_(in_steps(part.model.projections[index].plasticity.value(), part.layout.module().steps)),
-      synapses_(part.model.projections[index], bundles, part.layout, part.numerics, part.threads, parallel) {
+      synapses_(std::move(synapses)) {
   const Group own = clipped(part.model.projections[index].to, part.layout.own_neurons());
   needs_preview_ = feels_input_at_once(part.model, own);
   // Of the whole projection, so that its events are counted in the same tick however it is split. A run

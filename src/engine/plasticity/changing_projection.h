@@ -38,9 +38,7 @@ class ChangingProjection {
   using SumsOfBand = std::function<StripSums(std::uint32_t)>;
   enum class Pass : std::uint8_t { kLearning, kAmending, kPreview };
 
-  // `bundles` are as in PlasticSynapses.
-  ChangingProjection(const TargetPart& part, std::uint32_t index, std::span<const Bundle> bundles,
-                     Parallel& parallel);
+  ChangingProjection(const TargetPart& part, std::uint32_t index, PlasticSynapses synapses);
   virtual ~ChangingProjection() = default;
 
   std::uint32_t index() const { return index_; }
@@ -79,8 +77,11 @@ class ChangingProjection {
   virtual StateView save() const = 0;
   // Once the histories are loaded. Throws DecodeError.
   virtual void load(State saved, Tick tick) = 0;
-  // As in Engine.
-  virtual void reseed(std::uint64_t /*seed*/) {}
+  virtual void reseed(const NoiseSeeds& /*seeds*/) {}
+  virtual const Amendment& amendment() const = 0;
+  // Gives its synapses, with their stored weights and its amendment, to one that begins at the part's first
+  // tick.
+  virtual std::unique_ptr<ChangingProjection> begin_anew(const TargetPart& part) && = 0;
   // For weights that have it already.
   virtual void restore(const Amendment& amendment) = 0;
   // Weights that no rule changes are not in the LearntState. Once some are set, their owner saves them.

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/codec.h"
+#include "base/errors.h"
 #include "base/hash.h"
 #include "engine/numerics.h"
 #include "engine/plasticity/own/own_projection.h"
@@ -20,15 +21,18 @@ constexpr Cost kPlanningCost = 70;  // for a row
 void Learning::add(const TargetPart& part, std::uint32_t projection, std::span<const Bundle> bundles,
                    LearntState& learnt, Parallel& parallel) {
   if (bundles.empty() || is_empty(part.layout.own_among(bundles.front().targets))) return;
+  part_.emplace(part);
   own_threads_ = part.threads;
   carries_ = part.numerics == 1 ? SumSpace::Carries::kOneByOne : SumSpace::Carries::kCounted;
-  for (const std::span<const Bundle> group :
-       group_bundles(part.model.projections[projection], bundles, part.numerics))
+  const Projection& spec = part.model.projections[projection];
+  for (const std::span<const Bundle> group : group_bundles(spec, bundles, part.numerics)) {
+    PlasticSynapses synapses(spec, group, part.layout, part.numerics, part.threads, parallel);
     projections_
-        .emplace_back(part.model.projections[projection].plasticity.value().own
-                          ? own_projection(part, projection, group, parallel)
-                          : std::make_unique<PlasticProjection>(part, projection, group, parallel))
+        .emplace_back(spec.plasticity.value().own
+                          ? own_projection(part, projection, std::move(synapses))
+                          : std::make_unique<PlasticProjection>(part, projection, std::move(synapses)))
         ->share_with(learnt);
+  }
   for (Stage& stage : stages_) stage.sums.resize(projections_.size());
 }
 
@@ -41,6 +45,25 @@ void Learning::amend(const ProjectionChange& change, const Amendment& after) {
     if (projection->index() == change.projection) projection->amend(change, after, groups);
   }
   amends_ = true;
+}
+
+void Learning::settle(Tick tick, const Intake& no_intake) {
+  static const ProjectionChange kNoChange;
+  for (const auto& projection : projections_) {
+    if (!part_.value().model.projections[projection->index()].learns()) continue;
+    projection->amend(kNoChange, projection->amendment(), {});
+    amends_ = true;
+  }
+  if (amends_) MYELIN_CHECK(open(tick, no_intake, 1, false) == 0);
+}
+
+void Learning::begin_anew(Tick tick, LearntState& learnt) {
+  learnt = {};
+  for (auto& projection : projections_) {
+    part_.value().first_tick = tick;
+    projection = std::move(*projection).begin_anew(part_.value());
+    projection->share_with(learnt);
+  }
 }
 
 void Learning::restore(std::uint32_t projection, const Amendment& amendment,

@@ -45,9 +45,13 @@ class Learning {
   std::pair<Digest, std::vector<ChangingProjection::StateView>> save() const;
   // Once the histories are loaded. Throws DecodeError.
   void load(State saved, Tick tick);
-  void reseed(std::uint64_t seed) {
-    for (const auto& projection : projections_) projection->reseed(seed);
+  void reseed(const NoiseSeeds& seeds) {
+    for (const auto& projection : projections_) projection->reseed(seeds);
   }
+  // A reset before `tick` is opened takes two calls. This stores all that the weights have learnt until then,
+  void settle(Tick tick, const Intake& no_intake);
+  // and once the histories are empty, this forgets all but the weights.
+  void begin_anew(Tick tick, LearntState& learnt);
   Digest digest(Digest before) const;
 
  private:
@@ -83,6 +87,7 @@ class Learning {
   void visit(std::size_t piece);
 
   std::vector<std::unique_ptr<ChangingProjection>> projections_;  // one for each group of bundles
+  std::optional<TargetPart> part_;
   SumSpace::Carries carries_{};
   double own_threads_ = 1;       // as in TargetPart
   std::array<Stage, 3> stages_;  // by pass

@@ -37,9 +37,8 @@ struct PlasticProjection::Scratch {
   std::vector<Synapse> synapses;
 };
 
-PlasticProjection::PlasticProjection(const TargetPart& part, std::uint32_t index,
-                                     std::span<const Bundle> bundles, Parallel& parallel)
-    : ChangingProjection(part, index, bundles, parallel),
+PlasticProjection::PlasticProjection(const TargetPart& part, std::uint32_t index, PlasticSynapses synapses)
+    : ChangingProjection(part, index, std::move(synapses)),
       sets_floats_(part.numerics >= 4 && !spec_.changes_weights()),
       rule_(rule_for(context(part))),
       visits_(context(part), *rule_) {}
@@ -350,6 +349,14 @@ void PlasticProjection::load(State saved, Tick tick) {
   visits_.load(std::move(visits), tick);
   for (VisitPlan& stale : plans_) stale.tick.reset();
   rule_->load(rule, tick);
+}
+
+std::unique_ptr<ChangingProjection> PlasticProjection::begin_anew(const TargetPart& part) && {
+  std::fill_n(synapses_.eligibilities.data(), synapses_.eligibilities.size(), 0);
+  auto next = std::make_unique<PlasticProjection>(part, index_, std::move(synapses_));
+  next->restore(amendment_);
+  next->first_weights_ = std::move(first_weights_);
+  return next;
 }
 
 }  // namespace myelin::engine

@@ -11,8 +11,7 @@ class WorkingCopy;
 
 class PlasticProjection final : public ChangingProjection {
  public:
-  PlasticProjection(const TargetPart& part, std::uint32_t index, std::span<const Bundle> bundles,
-                    Parallel& parallel);
+  PlasticProjection(const TargetPart& part, std::uint32_t index, PlasticSynapses synapses);
 
   void share_with(LearntState& learnt) override;
   void amend(const ProjectionChange& change, const Amendment& after,
@@ -31,6 +30,8 @@ class PlasticProjection final : public ChangingProjection {
   void append_synapses(NeuronId source, Tick tick, std::vector<Synapse>& synapses) const override;
   StateView save() const override { return {visits_.save(), rule_->save()}; }
   void load(State saved, Tick tick) override;
+  const Amendment& amendment() const override { return amendment_; }
+  std::unique_ptr<ChangingProjection> begin_anew(const TargetPart& part) && override;
   void restore(const Amendment& amendment) override;
   void append_set_weights(std::vector<std::uint32_t>& weights) const override;
   void load_set_weights(std::span<const std::uint32_t>& weights) override;

@@ -111,6 +111,12 @@ NoiseKey::NoiseKey(const Model& model, Purpose purpose, std::uint32_t a, std::ui
   for (const auto [tick, seed] : model.reseedings) later_.emplace_back(tick, Key(seed, purpose, a, b));
 }
 
+void NoiseKey::reseed(const NoiseSeeds& seeds) {
+  if (seeds.from_start) later_ = {{0, Key(*seeds.from_start, purpose_, a_, b_)}};
+  reset_.reset();
+  if (seeds.reset) reset_.emplace(seeds.reset->tick, Key(seeds.reset->seed, purpose_, a_, b_));
+}
+
 Key projection_key(const Model& model, std::uint32_t index, Purpose purpose, std::uint32_t part) {
   const std::optional<std::uint64_t>& seed = model.projections[index].seed;
   return {seed.value_or(model.seed), purpose, seed ? kOwnSeed : index, part};

@@ -46,17 +46,32 @@ class Key {
   std::array<Quad, kRounds + 1> round_keys_{};
 };
 
+// What takes the place of the model's reseedings.
+struct NoiseSeeds {
+  std::optional<std::uint64_t> from_start;  // as in Engine::reseed()
+  // The last reset with a seed. From its tick until a later reseeding, noise is that of a run that begins
+  // there.
+  std::optional<Reseeding> reset;
+};
+
 // The key of a stimulus or of a population of Poisson sources, which follows the model's reseedings.
 class NoiseKey {
  public:
   NoiseKey() = default;
   NoiseKey(const Model& model, Purpose purpose, std::uint32_t a, std::uint32_t b = 0);
 
-  // As in Engine.
-  void reseed(std::uint64_t seed) { later_ = {{0, Key(seed, purpose_, a_, b_)}}; }
-  const Key& at(Tick tick) const {
-    const auto after = std::ranges::upper_bound(later_, tick, {}, &std::pair<Tick, Key>::first);
-    return after == later_.begin() ? first_ : std::prev(after)->second;
+  void reseed(const NoiseSeeds& seeds);
+  struct Draws {
+    const Key& key;
+    Step counter;
+  };
+  // For a module with `n` steps in a tick.
+  Draws at(Step step, std::uint32_t n) const {
+    const auto after = std::ranges::upper_bound(later_, step / n, {}, &std::pair<Tick, Key>::first);
+    const bool is_first = after == later_.begin();
+    if (reset_ && (is_first || std::prev(after)->first <= reset_->first))
+      return {reset_->second, step - reset_->first * n};
+    return {is_first ? first_ : std::prev(after)->second, step};
   }
 
  private:
@@ -65,6 +80,7 @@ class NoiseKey {
   std::uint32_t b_ = 0;
   Key first_;
   std::vector<std::pair<Tick, Key>> later_;
+  std::optional<std::pair<Tick, Key>> reset_;
 };
 
 // A key for one projection's draws.

@@ -1,6 +1,6 @@
 #include <cmath>
 
-#include "model/intervention.h"
+#include "client/interventions.h"
 #include "sim/cluster/users.h"
 #include "sim/cluster/violation.h"
 
@@ -58,6 +58,14 @@ std::optional<Intervention> random_projection_change(Random& random, const Model
   return Intervention{.kind = Intervention::Kind::kProjection, .group = projection.to, .change = change};
 }
 
+Intervention random_reset(Random& random) {
+  Reset terms;
+  if (random.chance(0.8)) terms.kept.insert(Reset::kWeights);
+  if (random.chance(0.2)) terms.kept.insert("v");
+  if (random.chance(0.5)) terms.seed = random.below(3);
+  return reset(terms);
+}
+
 }  // namespace
 
 void Intervener::intervene(Client& client, Tick tick) {
@@ -67,6 +75,7 @@ void Intervener::intervene(Client& client, Tick tick) {
   // With draws of its own, so that each seed keeps its faults.
   if (Random own(tick + calls_); own.chance(0.25))
     change = random_projection_change(own, setup.model, module).value_or(change);
+  if (setup.model.sensors[sensor_].takes_resets()) change = random_reset(cluster_.random());
   // As if from one of two programs.
   const InputLog::InterventionId id{tick, cluster_.random().below(2) << kStampCountBits | ++calls_};
   ++unanswered_;
@@ -101,7 +110,9 @@ Nanos Intervener::act(Client& client, Nanos now) {
   const Tick ahead = random.chance(0.8) ? random.between(-10, 40) : random.spread(1, 5000);
   const Tick tick = std::max(first_own_tick(cluster_.setup()), view.tick(now) + ahead);
   for (auto left = random.spread(1, 4); left > 0 && unanswered_ < 64; --left) intervene(client, tick);
-  return due_ = now + random.spread(1, 100) * kMillisecond;
+  // Frequent resets would leave a model no time to fire and learn.
+  const Nanos unit = (cluster_.setup().model.sensors[sensor_].takes_resets() ? 20 : 1) * kMillisecond;
+  return due_ = now + random.spread(1, 100) * unit;
 }
 
 }  // namespace myelin::sim

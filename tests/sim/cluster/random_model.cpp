@@ -177,7 +177,7 @@ std::string with_experiments(Random& random, std::string file) {
         fmt::format("[[sensor]]\nname = '{0}'\nto = 'eye.{0}'\nkind = '{0}'\n{1}\n", kind, lookahead("\n"));
     if (kind == std::string_view("rate")) file += "channels = 4\ngain = 200\n";
   }
-  return file;
+  return (random.chance(0.5) ? fmt::format("resets = {{ {} }}\n", lookahead(", ")) : "") + file;
 }
 
 std::string with_steps(Random& random, std::string file) {

@@ -17,9 +17,8 @@ constexpr double kOwnAmendedCost = 50;
 
 class OwnProjection final : public ChangingProjection {
  public:
-  OwnProjection(const TargetPart& part, std::uint32_t index, std::span<const Bundle> bundles,
-                Parallel& parallel)
-      : ChangingProjection(part, index, bundles, parallel),
+  OwnProjection(const TargetPart& part, std::uint32_t index, PlasticSynapses synapses)
+      : ChangingProjection(part, index, std::move(synapses)),
         steps_(part.layout.module().steps),
         fails_unless_finite_(part.fails_unless_finite),
         rule_(context(part)),
@@ -78,7 +77,14 @@ class OwnProjection final : public ChangingProjection {
   }
 
   void append_synapses(NeuronId source, Tick tick, std::vector<Synapse>& synapses) const override;
-  void reseed(std::uint64_t seed) override { values_.reseed(seed); }
+  void reseed(const NoiseSeeds& seeds) override { values_.reseed(seeds); }
+  const Amendment& amendment() const override { return amendment_; }
+  std::unique_ptr<ChangingProjection> begin_anew(const TargetPart& part) && override {
+    synapses_.signed_weights = std::move(values_.columns.front());
+    auto next = std::make_unique<OwnProjection>(part, index_, std::move(synapses_));
+    next->restore(amendment_);
+    return next;
+  }
   StateView save() const override;
   void load(State saved, Tick tick) override;
 
@@ -310,8 +316,8 @@ void OwnProjection::load(State saved, Tick tick) {
 }  // namespace
 
 std::unique_ptr<ChangingProjection> own_projection(const TargetPart& part, std::uint32_t index,
-                                                   std::span<const Bundle> bundles, Parallel& parallel) {
-  return std::make_unique<OwnProjection>(part, index, bundles, parallel);
+                                                   PlasticSynapses synapses) {
+  return std::make_unique<OwnProjection>(part, index, std::move(synapses));
 }
 
 }  // namespace myelin::engine

@@ -4,8 +4,8 @@
 
 namespace myelin::engine {
 
-// Of one whose rule the model defines. `bundles` are as in PlasticSynapses.
+// Of one whose rule the model defines.
 std::unique_ptr<ChangingProjection> own_projection(const TargetPart& part, std::uint32_t index,
-                                                   std::span<const Bundle> bundles, Parallel& parallel);
+                                                   PlasticSynapses synapses);
 
 }  // namespace myelin::engine

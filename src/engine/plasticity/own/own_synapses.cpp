@@ -20,7 +20,7 @@ std::uint64_t scrambled(std::uint64_t bits, std::uint64_t count) {
 }  // namespace
 
 OwnSynapses::OwnSynapses(const RuleContext& context, const OwnRule& rule, Buffer<double> weights)
-    : models_seed_(context.model.seed) {
+    : models_seed_(context.model.seed), steps_(context.model.steps_of(context.projection.to)) {
   const std::uint32_t count = context.synapses.size();
   columns.push_back(std::move(weights));
   while (columns.size() < rule.layout.width(Side::kSynapse)) columns.emplace_back(count);
@@ -44,7 +44,13 @@ OwnSynapses::OwnSynapses(const RuleContext& context, const OwnRule& rule, Buffer
       });
   if (!draws_later) identities_ = {};
   for (const auto [tick, seed] : std::views::reverse(context.model.reseedings))
-    salts_.emplace_back(tick * context.model.steps_of(context.projection.to), salt_of(seed));
+    salts_.emplace_back(tick * steps_, salt_of(seed));
+}
+
+void OwnSynapses::reseed(const NoiseSeeds& seeds) {
+  if (seeds.from_start) salts_ = {{0, salt_of(*seeds.from_start)}};
+  reset_salt_.reset();
+  if (seeds.reset) reset_salt_.emplace(seeds.reset->tick * steps_, salt_of(seeds.reset->seed));
 }
 
 // The model's own seed gives its original draws.
@@ -66,9 +72,14 @@ void OwnSynapses::identify(const RuleContext& context) {
 
 double OwnSynapses::draw(std::uint32_t place, Tick tick, std::uint32_t index, std::uint32_t repeat) const {
   const auto salt = std::ranges::find_if(salts_, [&](const auto& each) { return each.first <= tick; });
-  const std::uint64_t bits =
-      scrambled(scrambled(identities_[place] ^ (salt == salts_.end() ? 0 : salt->second), tick),
-                std::uint64_t{repeat} << 32U | index);
+  std::uint64_t identity = identities_[place];
+  if (reset_salt_ && (salt == salts_.end() || salt->first <= reset_salt_->first)) {
+    identity ^= reset_salt_->second;
+    tick -= reset_salt_->first;
+  } else if (salt != salts_.end()) {
+    identity ^= salt->second;
+  }
+  const std::uint64_t bits = scrambled(scrambled(identity, tick), std::uint64_t{repeat} << 32U | index);
   return (static_cast<double>(static_cast<std::int64_t>(bits >> 12U)) + 0.5) * 0x1p-52;
 }
 

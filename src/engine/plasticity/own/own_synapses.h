@@ -15,8 +15,7 @@ class OwnSynapses {
   // Above 0 and below 1. It follows from the synapse's source, delay and target, from how many synapses with
   // the same three precede it, and from these, so no part needs another's synapses.
   double draw(std::uint32_t place, Tick tick, std::uint32_t index, std::uint32_t repeat) const;
-  // As in Engine.
-  void reseed(std::uint64_t seed) { salts_ = {{0, salt_of(seed)}}; }
+  void reseed(const NoiseSeeds& seeds);
 
   std::vector<Buffer<double>> columns;  // the weights first, and each by place
 
@@ -25,8 +24,10 @@ class OwnSynapses {
   std::uint64_t salt_of(std::uint64_t seed) const;
 
   const std::uint64_t models_seed_;
+  const std::uint32_t steps_;  // in a tick
   Buffer<std::uint64_t> identities_;
   std::vector<std::pair<Tick, std::uint64_t>> salts_;  // of the model's reseedings, the last first
+  std::optional<std::pair<Tick, std::uint64_t>> reset_salt_;
 };
 
 }  // namespace myelin::engine
