@@ -90,6 +90,7 @@ std::optional<Restorer::Loss> Restorer::find_loss(const ClusterView& view, Modul
     if (copy->unread || (reaches && copy->lists_lacking == 0 && has_past())) return std::nullopt;
     has_state |= reaches;
     with_a_past += copy->gap_to > view.setup().options.first_tick ? 1 : 0;
+    loss.refilled |= reaches && copy->lists_lacking == 0 && copy->refill == Refill::kUnderWay;
     if (reaches) loss.headway += copy->gap_from - copy->lists_lacking;
   }
   // What cannot be read there is not lost.
@@ -121,20 +122,49 @@ void Restorer::survey(const ClusterView& view, Nanos now) {
     if (!loss) continue;
     const auto known = losses_.find(module);
     const bool same = known != losses_.end() && known->second.headway == loss->headway &&
-                      known->second.certain == loss->certain;
+                      known->second.certain == loss->certain && known->second.refilled == loss->refilled;
     loss->since = same ? known->second.since : now;
     found[module] = *loss;
   }
   losses_ = std::move(found);
   surveyed_at_ = now;
+  follow_refill(view);
   if (losses_.empty()) {
     failures_ = 0;
     tried_.clear();
   }
   const auto overdue = [&](const Loss& loss) {
-    return now - loss.since > (loss.certain ? kTimeForHoldersToCatchUp : kTimeForHoldersToReturn);
+    return !loss.refilled &&
+           now - loss.since > (loss.certain ? kTimeForHoldersToCatchUp : kTimeForHoldersToReturn);
   };
   if (attends() && !busy() && std::ranges::any_of(std::views::values(losses_), overdue)) begin(view);
+}
+
+void Restorer::follow_refill(const ClusterView& view) {
+  const Tick first = view.setup().options.first_tick;
+  std::set<ModuleId> begun;
+  std::set<ModuleId> ended = refilled_;
+  Tick least = 100;
+  for (const auto& [module, loss] : losses_) {
+    ended.erase(module);
+    const std::vector<CopyStatus>& copies = view.health()[view.placement().holders[module][0].node].copies;
+    const auto copy = std::ranges::find(copies, module, &CopyStatus::module);
+    if (!loss.refilled || copy == copies.end() || copy->gap_from >= copy->gap_to) continue;
+    least = std::min(least, 100 * (copy->gap_from - first) / (copy->gap_to - first));
+    if (refilled_.insert(module).second) begun.insert(module);
+  }
+  const Model& model = view.setup().model;
+  if (!begun.empty())
+    news_.push_back(fmt::format("no node that answers has the past of {}, so the nodes recompute it",
+                                name_parts(model, {begun.begin(), begun.end()})));
+  if (!ended.empty() && !busy())
+    news_.push_back(fmt::format("the nodes have found or recomputed {}",
+                                name_parts(model, {ended.begin(), ended.end()})));
+  for (const ModuleId module : ended) refilled_.erase(module);
+  refill_progress_ = refilled_.empty()
+                         ? ""
+                         : fmt::format("the nodes recompute {}: {}%",
+                                       name_parts(model, {refilled_.begin(), refilled_.end()}), least);
 }
 
 bool Restorer::is_needed() const {
@@ -161,12 +191,12 @@ std::vector<std::string> Restorer::poll(Client& client, Nanos now) {
 // Lost modules may feed each other, so they are computed together.
 void Restorer::begin(const ClusterView& view) {
   order_ = {.saved = view.progress().saved, .threads = default_threads(1)};
-  std::vector<std::string> names;
+  std::vector<ModuleId> lost;
   for (const ModuleId module : std::views::keys(losses_)) {
     if ((order_.targets[module] = node_to_restore_on(view, module, tried_)) == kNoNode) return;
-    names.push_back(view.setup().model.part_name(module));
+    lost.push_back(module);
   }
-  subject_ = fmt::format("module{} {}", names.size() == 1 ? "" : "s", fmt::join(names, ", "));
+  subject_ = name_parts(view.setup().model, lost);
   const Tick first = first_tick_ = view.setup().options.first_tick;
   const std::string cause = "no node that answers has all of " + subject_;
   news_.push_back(order_.saved > first ? fmt::format("{}, so this command recomputes ticks {} to {}", cause,
@@ -211,7 +241,7 @@ void Restorer::fail(const std::string& cause, Nanos now) {
 
 std::string Restorer::progress() const {
   const Tick total = std::max<Tick>(order_.saved - first_tick_, 1);
-  return busy() ? fmt::format("recomputing {}: {}%", subject_, 100 * done_ / total) : "";
+  return busy() ? fmt::format("recomputing {}: {}%", subject_, 100 * done_ / total) : refill_progress_;
 }
 
 }  // namespace myelin

@@ -36,12 +36,14 @@ class Restorer {
   struct Loss {
     bool certain = false;      // every holder has answered
     bool only_files = false;   // a holder has the state, and every node answers
+    bool refilled = false;     // the nodes recompute it themselves
     std::int64_t headway = 0;  // changes while any holder is copying what it lacks
     Nanos since = 0;
   };
 
   std::optional<Loss> find_loss(const ClusterView& view, ModuleId module) const;
   void survey(const ClusterView& view, Nanos now);
+  void follow_refill(const ClusterView& view);
   void begin(const ClusterView& view);
   void end_work(Nanos now);
   void fail(const std::string& cause, Nanos now);
@@ -55,6 +57,9 @@ class Restorer {
   std::multiset<NodeId> tried_;  // in those
   bool tells_ = false;
   std::vector<std::string> news_;
+
+  std::set<ModuleId> refilled_;  // the user has been told that the nodes recompute them
+  std::string refill_progress_;
 
   Restoration order_;
   Tick first_tick_ = 0;

@@ -78,7 +78,7 @@ void RecordServer::serve_readers() {
     auto& entry = next == readers_.end() ? *readers_.begin() : *next;
     auto& [peer, reader] = entry;
     turn_ = peer;
-    if (!has_work(entry) || context_.host.backlog(peer, Channel::kPast) > kMaxReaderBacklog) continue;
+    if (!has_work(entry) || context_.backlog(peer, Channel::kPast) > kMaxReaderBacklog) continue;
     for (; has_work(entry) && cost_ < kCostOfOnePoll; reader.ready.pop_front())
       answer(peer, reader, reader.ready.front());
   }
@@ -91,7 +91,7 @@ void RecordServer::serve_readers() {
 void RecordServer::answer(Peer peer, Reader& reader, const msg::Read& read) {
   msg::Items answer = empty_answer(read);
   cost_ += kCostOfAnAnswer;
-  if (reader.leaving.has({read.stream, read.from}, context_.host.backlog(peer, Channel::kPast))) return;
+  if (reader.leaving.has({read.stream, read.from}, context_.backlog(peer, Channel::kPast))) return;
   if (read.from >= answer.limit) return context_.send(peer, std::move(answer), Channel::kPast);
   const bool chunk_is_saved = round_down(read.from, kChunkPositions) + kChunkPositions <= answer.limit;
   std::optional<std::vector<Bytes>> items;
@@ -155,12 +155,14 @@ void RecordServer::answer_from_disk(Peer peer, const msg::Read& read, msg::Items
         if (stored.items.empty() && !error.empty()) throw DiskError(error);
         return stored.items.empty() ? Bytes{} : encode_envelope({run, std::move(stored)});
       },
-      [this, peer, none = std::move(none), expected](Bytes message, const std::string& error) {
+      [this, peer, none = std::move(none), expected,
+       may_vouch = !is_client(peer) && read.purpose == msg::Read::Purpose::kUsual](Bytes message,
+                                                                                   const std::string& error) {
         if (const auto asker = readers_.find(peer); asker != readers_.end()) asker->second.on_disk = false;
         msg::Items answer = none;
         answer.error = error;
         if (!context_.run->options.archive.empty() && may_be_archived(answer))
-          return answer_from_archive(peer, std::move(answer), std::move(message), expected);
+          return answer_from_archive(peer, std::move(answer), std::move(message), expected, may_vouch);
         conclude(peer, std::move(answer), std::move(message), expected);
       });
 }
@@ -175,9 +177,10 @@ bool RecordServer::keeps_for(Peer holder, const msg::Items& chunk) const {
 }
 
 // The reader's other streams do not wait for this.
-void RecordServer::answer_from_archive(Peer peer, msg::Items none, Bytes own_copy, bool expected) {
+void RecordServer::answer_from_archive(Peer peer, msg::Items none, Bytes own_copy, bool expected,
+                                       bool may_vouch) {
   const bool vouches =
-      !is_client(peer) && none.from % kChunkTicks == 0 &&
+      may_vouch && none.from % kChunkTicks == 0 &&
       (context_.run->options.archive_replicated || (!own_copy.empty() && keeps_for(peer, none)));
   if (!vouches && !own_copy.empty()) return conclude(peer, std::move(none), std::move(own_copy), expected);
   archive_.read(
@@ -206,7 +209,7 @@ void RecordServer::conclude(Peer peer, msg::Items none, Bytes message, bool expe
 void RecordServer::doubt(const msg::Items& answer) {
   if (answer.stream == kLogStream) return member_.doubt(answer.from);
   const auto copy = copies_.find(answer.stream);
-  if (copy != copies_.end() && answer.from >= context_.run->options.first_tick)
+  if (copy != copies_.end() && answer.from >= kept_from(context_.run->options, context_.progress.saved))
     copy->second.doubt(answer.from);
 }
 

@@ -37,7 +37,7 @@ class RecordServer {
   void answer(Peer peer, Reader& reader, const msg::Read& read);
   void answer_from_log(Peer peer, msg::Items none, std::vector<BlockPtr> blocks);
   void answer_from_disk(Peer peer, const msg::Read& read, msg::Items none, bool expected);
-  void answer_from_archive(Peer peer, msg::Items none, Bytes own_copy, bool expected);
+  void answer_from_archive(Peer peer, msg::Items none, Bytes own_copy, bool expected, bool may_vouch);
   bool keeps_for(Peer holder, const msg::Items& chunk) const;
   void conclude(Peer peer, msg::Items none, Bytes message, bool expected);
   void serve_readers();

@@ -63,6 +63,7 @@ std::optional<msg::Notice> Reporter::receive(NodeId from, msg::Bulletin& bulleti
     heard_ = context_.now;
     leader_ = bulletin.leader;
     context_.hear_leader(bulletin.members);
+    context_.hear_of_refiller(bulletin.refiller);
     context_.adopt(bulletin.placement);
     context_.adopt(bulletin.progress, nullptr);
     set_clock(from, bulletin);

@@ -50,20 +50,32 @@ bool Reserve::needs_newer_pages() const {
          tail_.end() - tail_.base() > kMostSweepSteps * context_.run->options.sweep_step;
 }
 
+// A quiet one takes a few blocks at a time, since a run may have thousands.
+bool Reserve::rests() {
+  if (context_.run->options.reserves) return false;
+  if (asked_from_ >= 0 && asked_from_ != tail_.reach() &&
+      context_.progress.saved < asked_from_ + 2 * kBlockTicks)
+    return true;
+  asked_from_ = tail_.reach();
+  return false;
+}
+
 void Reserve::poll(bool memory_is_short) {
   prune(memory_is_short);
   pages_.poll(tail_, learns_ && !memory_is_short && needs_newer_pages(), std::nullopt);
   // In turns, which shares the cost and keeps a connection open to each. A turn ends once a checkpoint has
-  // come, or both might send it.
+  // come, or both might send it. In an unpaced run, the source has to know how far this is.
+  const bool paced = context_.run->options.paced;
   const Tick newest = tail_.checkpoints().back()->tick;
-  if (std::exchange(newest_checkpoint_, newest) != newest) source_slot_ = 1 - source_slot_;
+  if (std::exchange(newest_checkpoint_, newest) != newest && paced) source_slot_ = 1 - source_slot_;
   fetcher_.fetch_from(context_.placement.holders[module_][source_slot_].node);
+  if (rests()) return;
   fetcher_.poll(tail_, {.role = HolderRole::kExtra,
                         .computes = false,
                         .tail = state_of_tail(context_, tail_),
                         .full = !has_room(tail_, context_.progress.saved, learns_, memory_is_short),
                         .runner = CopyFacts::Runner::kNone,
-                        .in_reserve = true});
+                        .in_reserve = paced});
 }
 
 }  // namespace myelin

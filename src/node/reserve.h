@@ -7,7 +7,8 @@
 namespace myelin {
 
 // A module's tail in the memory of a node that is no holder, and its pages on that node's disk, so that it
-// can stand in for a holder without waiting for megabytes. Nothing counts on it until then.
+// can stand in for a holder without waiting for megabytes, or go on if both are lost. Nothing counts on it
+// until then.
 class Reserve {
  public:
   Reserve(RunContext& context, ModuleId module);
@@ -28,6 +29,7 @@ class Reserve {
 
  private:
   bool needs_newer_pages() const;
+  bool rests();
   void prune(bool memory_is_short);
 
   RunContext& context_;
@@ -37,6 +39,7 @@ class Reserve {
   TailFetcher fetcher_{context_, module_};
   std::size_t source_slot_ = module_ % 2;
   Tick newest_checkpoint_ = -1;
+  Tick asked_from_ = -1;  // the tail's reach at its last fetch
   PageStore pages_;
   const bool learns_ = learns(*context_.run, module_);
 };

@@ -33,6 +33,7 @@ void RunContext::send(Peer to, Message message, Channel channel) {
 }
 
 void RunContext::send_encoded(Peer to, Bytes message, Channel channel) {
+  if (to == self) return to_self_.push_back(decode_envelope(message).message);
   if (!is_client(to)) ++state_.sent.messages;
   host.send(to, channel, std::move(message));
 }

@@ -49,6 +49,7 @@ class RunContext {
     std::map<StreamId, double> growth;
     double free_disk = -1;
     std::map<ModuleId, Tick> spared;
+    NodeId refiller = kNoNode;
   };
   State state_;
 
@@ -82,8 +83,9 @@ class RunContext {
   // A message to this node itself waits for take_own_messages().
   void send(Peer to, Message message, Channel channel = Channel::kUrgent);
   void send(const std::vector<NodeId>& to, Message message);
-  // An envelope that was encoded on another thread. Not to this node itself.
+  // An envelope that was encoded on another thread.
   void send_encoded(Peer to, Bytes message, Channel channel);
+  std::size_t backlog(Peer to, Channel channel) { return to == self ? 0 : host.backlog(to, channel); }
   void count_received(Peer from);
   bool has_own_messages() const { return !to_self_.empty(); }
   std::deque<Message> take_own_messages() { return std::exchange(to_self_, {}); }
@@ -134,6 +136,8 @@ class RunContext {
   // When a command last said that it recomputes what is lost.
   const Nanos& restoring_at = state_.restoring_at;
   void hear_of_restoring() { state_.restoring_at = now; }
+  const NodeId& refiller = state_.refiller;  // as in msg::Bulletin
+  void hear_of_refiller(NodeId node) { state_.refiller = node; }
 
   // --- Room on this node's disk, as of its last chunks.
   const std::map<StreamId, double>& growth = state_.growth;  // bytes in a tick

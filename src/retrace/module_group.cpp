@@ -1,6 +1,6 @@
 #include "retrace/module_group.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <set>
 
@@ -41,6 +41,12 @@ std::vector<ModuleId> senders_to(const Wiring& wiring, std::span<const ModuleId>
   }
   for (const ModuleId part : parts) found.erase(part);
   return {found.begin(), found.end()};
+}
+
+std::string name_parts(const Model& model, const std::vector<ModuleId>& parts) {
+  std::vector<std::string> names(parts.size());
+  std::ranges::transform(parts, names.begin(), [&](ModuleId part) { return model.part_name(part); });
+  return fmt::format("module{} {}", parts.size() == 1 ? "" : "s", fmt::join(names, ", "));
 }
 
 ModuleGroup::ModuleGroup(std::shared_ptr<const Blueprint> run, std::span<const ModuleId> parts,

@@ -17,6 +17,9 @@ std::vector<ModuleId> with_unrecorded_senders(const Model& model, const Wiring& 
 // The other parts that send to these, in order.
 std::vector<ModuleId> senders_to(const Wiring& wiring, std::span<const ModuleId> parts);
 
+// Such as "modules a, b".
+std::string name_parts(const Model& model, const std::vector<ModuleId>& parts);
+
 class ModuleGroup {
  public:
   ModuleGroup(std::shared_ptr<const Blueprint> run, std::span<const ModuleId> parts, unsigned threads);

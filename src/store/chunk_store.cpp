@@ -85,10 +85,18 @@ void ChunkStore::note_growth(std::int64_t bytes, std::int64_t free) {
 
 void ChunkStore::restart_at(std::int64_t start) { archived_ = start; }
 
+std::int64_t ChunkStore::first_kept() const {
+  return stream_ == kLogStream
+             ? 0
+             : std::min(kept_from(context_.run->options, context_.progress.saved), archived_);
+}
+
 void ChunkStore::doubt(std::int64_t position) {
+  position = std::max(position, first_kept());
   if (position >= checked_) return;
   checked_ = round_down(position, kChunkPositions);
   step_ = Step::kCheck;
+  plea_.begin_search();
   drop_copy();
 }
 
@@ -98,6 +106,8 @@ void ChunkStore::settle(std::int64_t position, bool good) {
   step_ = good ? Step::kCheck : Step::kAsk;
   asks_ = 0;
   ask_at_ = 0;
+  giver_ = kNoNode;
+  checked_ < archived_ ? plea_.begin_search() : plea_.end();
   lacking_.clear();
   lost_since_ = kNever;
   drop_copy();
@@ -127,9 +137,12 @@ void ChunkStore::skip_what_is_spared() {
 }
 
 void ChunkStore::poll(const std::vector<NodeId>& likely) {
+  if (checked_ < first_kept() && step_ != Step::kOnDisk)
+    settle(checked_ = first_kept() - kChunkPositions, true);
   skip_what_is_spared();
   if (checked_ >= archived_ || step_ == Step::kOnDisk || unwritten_ > 1) return;
   if (step_ == Step::kCheck) return context_.reached(check_at_) ? check() : void();
+  if (step_ == Step::kAsked && error_.empty()) plea_.poll(wanted());
   if (!context_.reached(std::max(ask_at_, retry_at_))) return;
   constexpr std::size_t kRoundsOfAsking = 4;
   if (!unread_ || asks_ < kRoundsOfAsking * context_.run->nodes.size() || copied_ > 0) return ask(likely);
@@ -158,7 +171,8 @@ void ChunkStore::ask(const std::vector<NodeId>& likely) {
     if (std::ranges::find(likely, node) == likely.end()) order.push_back(node);
   }
   std::erase(order, context_.self);
-  context_.send(order[asks_++ % order.size()], msg::Read{stream_, wanted()}, Channel::kBulk);
+  const NodeId asked = giver_ != kNoNode ? std::exchange(giver_, kNoNode) : order[asks_++ % order.size()];
+  context_.send(asked, msg::Read{stream_, wanted()}, Channel::kBulk);
   step_ = Step::kAsked;
   context_.wake_at(ask_at_ = context_.now + kAnswerTime);
 }
@@ -172,7 +186,6 @@ void ChunkStore::copy(std::vector<Bytes> items) {
   copied_ += items.size();
   ++unwritten_;
   step_ = copied_ == items_per_chunk(stream_) ? Step::kOnDisk : Step::kAsk;
-  --asks_;  // so that the same node is asked for the rest
   ask_at_ = 0;
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
@@ -189,9 +202,22 @@ void ChunkStore::copy(std::vector<Bytes> items) {
 
 void ChunkStore::receive(NodeId from, msg::Items& items) {
   if (step_ != Step::kAsked || items.from != wanted()) return;
+  plea_.hear(from, items);
   if (items.archived) return settle(checked_, true);
-  if (!items.items.empty()) return copy(std::move(items.items));
-  ask_at_ = context_.now + kAskGap;
+  if (!items.items.empty()) {
+    giver_ = from == context_.self ? kNoNode : from;
+    return copy(std::move(items.items));
+  }
+  if (items.refill == Refill::kRefused) return;
+  // The other nodes are still asked while the chunk is being recomputed, but in no hurry.
+  const bool is_refilled = stream_ != kLogStream && context_.refiller != kNoNode;
+  if (!plea_.is_supplied() && (!is_refilled || asks_ < context_.run->nodes.size()))
+    ask_at_ = std::min(ask_at_, context_.now + kAskGap);
+  if (is_refilled) {
+    lacking_.clear();
+    lost_since_ = kNever;
+    return;
+  }
   if (!items.error.empty()) lacking_.erase(from);
   if (unread_ || !items.error.empty()) return;
   // A node that is not sure the chunk is complete may yet write it.

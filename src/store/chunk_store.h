@@ -5,6 +5,7 @@
 #include "platform/lifeline.h"
 #include "protocol/run_context.h"
 #include "store/chunks.h"
+#include "store/refill_plea.h"
 
 namespace myelin {
 
@@ -36,6 +37,11 @@ class ChunkStore {
   std::int64_t gap_end() const { return skips() && checked_ >= archived_ ? skipped_to_ : archived_; }
   bool idle() const { return !storing_ && checked_ >= archived_; }
   const std::string& error() const { return error_; }
+  // Whether it asks for what it lacks to be recomputed.
+  Refill refill() const { return checked_ < archived_ ? plea_.state() : Refill::kNone; }
+  bool awaits_refill(std::int64_t position) const {
+    return position >= std::max(checked_, first_kept()) && position < archived_ && plea_.is_hopeful();
+  }
 
   // A read of this position found nothing.
   void doubt(std::int64_t position);
@@ -49,6 +55,7 @@ class ChunkStore {
   std::int64_t wanted() const {
     return checked_ + static_cast<std::int64_t>(copied_) * positions_per_item(stream_);
   }
+  std::int64_t first_kept() const;
   bool skips() const { return skipped_from_ < skipped_to_; }
   void store_with(std::function<void(Files&)> write);
   void note_growth(std::int64_t bytes, std::int64_t free);
@@ -75,6 +82,8 @@ class ChunkStore {
 
   Step step_ = Step::kCheck;
   std::size_t asks_ = 0;
+  NodeId giver_ = kNoNode;  // of the last answer, which is asked for the rest
+  RefillPlea plea_{context_, stream_};
   Nanos check_at_ = 0;
   Nanos ask_at_ = 0;
   std::set<NodeId> lacking_;

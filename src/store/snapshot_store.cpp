@@ -76,13 +76,14 @@ void SnapshotStore::doubt_all() {
   for (std::uint32_t number = 0; number < next_; ++number) doubt(number);
 }
 
-void SnapshotStore::complete() {
+void SnapshotStore::complete(Tick until) {
   if (!postponed_.empty() && context_.reached(postponed_until_)) {
     unchecked_.insert(postponed_.begin(), postponed_.end());
     postponed_.clear();
     ++rounds_;
   }
-  if (!fetcher_.wanted() && !in_archive_ && !unchecked_.empty())
+  if (!fetcher_.wanted() && !in_archive_ && !unchecked_.empty() &&
+      context_.run->options.snapshots[*unchecked_.begin()] <= until)
     check(unchecked_.extract(unchecked_.begin()).value());
   context_.wake_at(archive_.poll());
   fetcher_.poll();
@@ -104,6 +105,7 @@ void SnapshotStore::check(std::uint32_t number) {
 
 void SnapshotStore::fetch(std::uint32_t number) {
   checking_ = number;
+  if (context_.refiller != kNoNode) fetcher_.fetch_from(context_.refiller);
   pages_ = std::make_shared<std::vector<FileId>>();
   const FileId id{FileId::Kind::kSnapshot, module_, number};
   if (!learns(*context_.run, module_)) return fetcher_.fetch(id);

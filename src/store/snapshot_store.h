@@ -24,8 +24,8 @@ class SnapshotStore {
   // It will be read again, if the copy has got so far.
   void doubt(std::uint32_t number);
   void doubt_all();
-  // Checks and copies.
-  void complete();
+  // Checks and copies those up to that tick.
+  void complete(Tick until = kMaxTick);
   bool wants(const FileId& id) const { return fetcher_.wanted() == id; }
   void receive(NodeId from, msg::FileCopy& answer) { fetcher_.receive(from, answer); }
 

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "sim/archive/cluster_life.h"
+#include "sim/cluster/lost_pair.h"
 #include "sim/cluster/trial.h"
 #include "sim/cluster/violation.h"
 #include "sim/fork/fork_line.h"
@@ -80,7 +81,8 @@ SeedResult run_once(std::uint64_t seed, const Options& options, Tally& tally) {
     return outcome_of(line, [&] { line.run(); });
   }
   const Mode mode = options.mode.value_or(usual_mode(seed));
-  Trial trial(seed, mode, draw_scenario(seed, mode), options.plant, tally);
+  Trial trial(seed, mode, mode == Mode::kLostPair ? lost_pair_scenario(seed) : draw_scenario(seed, mode),
+              options.plant, tally);
   spdlog::debug("{}", trial.scenario().model_file);
   spdlog::info("{}", describe(trial.scenario()));
   return outcome_of(trial, [&] { trial.run(); });
@@ -167,11 +169,11 @@ void add_options(CLI::App& app, Options& options) {
   };
   seeds->add_option_function<std::string>("--seeds", set_range, "Run FIRST..LAST, both included");
   app.add_option("--jobs", options.jobs, "Threads")->check(CLI::Range(1, 1024));
-  const std::map<std::string, Mode> modes{{"storm", Mode::kStorm},     {"failover", Mode::kFailover},
-                                          {"series", Mode::kSeries},   {"noise", Mode::kNoise},
-                                          {"drift", Mode::kDrift},     {"ruin", Mode::kRuin},
-                                          {"diverge", Mode::kDiverge}, {"late", Mode::kLate},
-                                          {"burst", Mode::kBurst},     {"weather", Mode::kWeather}};
+  const std::map<std::string, Mode> modes{
+      {"storm", Mode::kStorm},     {"failover", Mode::kFailover}, {"series", Mode::kSeries},
+      {"noise", Mode::kNoise},     {"drift", Mode::kDrift},       {"ruin", Mode::kRuin},
+      {"diverge", Mode::kDiverge}, {"late", Mode::kLate},         {"burst", Mode::kBurst},
+      {"weather", Mode::kWeather}, {"lost-pair", Mode::kLostPair}};
   app.add_option_function<Mode>(
          "--mode", [&](Mode mode) { options.mode = mode; }, "By default the seed decides")
       ->transform(CLI::CheckedTransformer(modes));

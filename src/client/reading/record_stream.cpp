@@ -16,6 +16,7 @@ constexpr std::int64_t kBacklog = 512;  // positions behind the limit, past whic
 constexpr Nanos kRecordSilence = 100 * kMillisecond;
 constexpr Nanos kSilenceWithBacklog = 500 * kMillisecond;
 constexpr Nanos kPauseBetweenRounds = 20 * kMillisecond;
+constexpr Nanos kPauseForRefill = 250 * kMillisecond;
 constexpr Nanos kPauseAfterError = kSecond;
 constexpr Nanos kLongestRound = 3 * kSecond;
 constexpr Nanos kLongestCrowding = 2 * kSecond;  // of one connection by the others on a full link
@@ -108,6 +109,10 @@ void RecordStream::accept(NodeId node, msg::Items items) {
   search_afresh();
 }
 
+void RecordStream::supply(Tick chunk, std::vector<Bytes> items) {
+  if (dropped() == chunk) accept(preferred_, {request_.stream, chunk, std::move(items), chunk + kChunkTicks});
+}
+
 bool RecordStream::continues_in(const msg::Items& items) const {
   const std::int64_t step = positions_per_item(request_.stream);
   return items.from / step <= next_ / step && items.from / step > next_ / step - std::ssize(items.items);
@@ -126,8 +131,17 @@ void RecordStream::receive(NodeId node, msg::Items items) {
   if (items.from / step != next_ / step) return;
   // A node that is behind may yet catch up, which neither a disk nor a check of its copy waits for.
   const bool final = cluster_.stored() || request_.only != kNoNode;
-  if (!items.error.empty()) {
+  const Tick kept = kept_from(setup_.options, std::min(limit(), kMaxTick));
+  if (request_.stream != kLogStream && request_.only == kNoNode && next_ < kept) {
+    is_dropped_ = true;
+    next_round_ = kNever;
+    error_ = fmt::format("--keep has dropped {}; `myelin export` and Python's readers recompute them",
+                         describe(request_.stream, next_, kept, setup_.model));
+  } else if (!items.error.empty()) {
     unread_[node] = std::move(items.error);
+  } else if (items.refill == Refill::kUnderWay && request_.only == kNoNode) {
+    is_refilled_ = true;
+    lacking_.erase(node);
   } else if (next_ < (final ? limit() : items.limit)) {
     lacking_.insert(node);
   }
@@ -211,6 +225,11 @@ void RecordStream::end_round(Outbox& out) {
     tried_ = lacking_;  // on to the other nodes, at once
     return;
   }
+  if (std::exchange(is_refilled_, false)) {
+    next_round_ = out.now + kPauseForRefill;
+    missed_at_ = kNever;
+    return;
+  }
   next_round_ = out.now + kPauseBetweenRounds;
   // No one round uses up the patience, since this process may have been paused in it.
   // Nor does one in which a node that may have the piece was busy giving others.
@@ -263,7 +282,7 @@ void RecordStream::search_afresh() {
   lacking_.clear();
   unread_.clear();
   rounds_ = slow_rounds_ = 0;
-  round_is_slow_ = false;
+  round_is_slow_ = is_refilled_ = is_dropped_ = false;
   next_round_ = 0;
   missed_at_ = kNever;
 }

@@ -41,6 +41,14 @@ class RecordStream {
   // Everything has been taken.
   bool finished() const { return pieces_.empty() && fetched_all(); }
 
+  // The chunk that it has failed at, if that is because `--keep` has dropped it.
+  std::optional<Tick> dropped() const {
+    return failed() && is_dropped_ ? std::optional(round_down(next_, kChunkTicks)) : std::nullopt;
+  }
+  // It goes on with that chunk's items.
+  void supply(Tick chunk, std::vector<Bytes> items);
+  StreamId stream() const { return request_.stream; }
+
   // Otherwise receive() needs none of the items themselves.
   bool continues_in(const msg::Items& items) const;
   void receive(NodeId node, msg::Items items);
@@ -88,6 +96,8 @@ class RecordStream {
   int rounds_ = 0;
   int slow_rounds_ = 0;  // those in which a node took too long
   bool round_is_slow_ = false;
+  bool is_refilled_ = false;  // a keeper has said in this round that the piece is being recomputed
+  bool is_dropped_ = false;
   Nanos next_round_ = 0;
   Nanos missed_at_ = kNever;  // the end of the last round, if it was in vain
   Nanos missed_for_ = 0;

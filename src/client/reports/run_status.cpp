@@ -106,6 +106,9 @@ Json describe_node(const RunFolder& folder, const ClusterView& cluster, NodeId i
     if (holds) node["modules"].push_back(setup.model.modules[module].name);
     if (computes) node["computes"].push_back(setup.model.modules[module].name);
   }
+  for (const auto& [part, reserve] : cluster.placement().reserves) {
+    if (reserve == id) node["reserve_of"].push_back(setup.model.part_name(part));
+  }
   const bool member = std::ranges::count(cluster.members(), id) > 0;
   if (member) node["roles"].push_back("input_log");
   if (cluster.leader() == id) node["roles"].push_back("input_leader");
@@ -274,6 +277,7 @@ Json describe_run(const RunFolder& folder, const ClusterView& cluster, Nanos now
                  {"short_of_copies", Json::array()},
                  {"zones_at_risk", Json::array()},
                  {"nodes", Json::array()}};
+  if (setup.options.keep > 0) status["kept_from"] = kept_from(setup.options, progress.saved);
   const std::set<NodeId> relays = relays_of(setup, cluster);
   for (NodeId id = 0; id < setup.nodes.size(); ++id) {
     Json node = describe_node(folder, cluster, id, now);

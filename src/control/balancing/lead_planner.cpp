@@ -140,7 +140,7 @@ LeadBalance::Candidates LeadPlanner::candidates(const Costs& costs, Source last)
       if (holder.computes && has_time(holder.node)) found[module].push_back(holder.node);
     }
   }
-  if (last == Source::kComputing || run.options.stay) return found;
+  if (last == Source::kComputing || run.options.stay || !run.options.reserves) return found;
   MemoryBudget memory(context_, detector_);
   const std::vector<bool> poor = poor_machines(run.nodes);
   // Without reserves, nodes share their cores. What a module has learnt is too much to be sent in time.

@@ -9,6 +9,11 @@
 
 namespace myelin {
 
+bool is_near_saved(const RunContext& context, const CopyStatus& copy) {
+  const Tick saved = context.progress.saved;
+  return copy.base <= std::min(saved, copy.held) && copy.held + kLongestReach >= saved;
+}
+
 std::string find_loss(const RunContext& context, const FailureDetector& detector) {
   const Tick saved = context.progress.saved;
   for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
@@ -16,7 +21,10 @@ std::string find_loss(const RunContext& context, const FailureDetector& detector
     const bool lost = std::ranges::all_of(context.placement.holders[module], [&](const Holder& holder) {
       const CopyStatus* status = detector.status(module, holder.node);
       if (status != nullptr && status->base <= saved) reached = std::max(reached, status->held);
-      return status != nullptr && !status->unread && !detector.has_saved_state(module, holder.node);
+      const bool replays = status != nullptr && status->computed >= 0 && status->computed < status->held &&
+                           is_near_saved(context, *status);
+      return status != nullptr && !status->unread && !replays &&
+             !detector.has_saved_state(module, holder.node);
     });
     if (!lost) continue;
     return fmt::format("{} {} {} in ticks {} to {}", kNoGoodCopy, kStateOfModule,

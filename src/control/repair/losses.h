@@ -7,6 +7,8 @@ namespace myelin {
 
 inline constexpr const char* kStateOfModule = "the state of module";  // in what find_loss() says
 
+// The copy can compute up to the saved mark, from the spikes and samples that senders still have.
+bool is_near_saved(const RunContext& context, const CopyStatus& copy);
 // Every holder of some module is up, and none has its state at the saved mark.
 std::string find_loss(const RunContext& context, const FailureDetector& detector);
 // The modules have taken in ticks that the input log does not know of: its disks are older than theirs.

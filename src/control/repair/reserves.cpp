@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/repair/memory_budget.h"
+#include "control/reports/relay_tree.h"
 #include "placement/delays.h"
 #include "protocol/batch.h"
 #include "protocol/pages.h"
@@ -17,6 +18,8 @@ constexpr int kBurdenOfHeavyCopy = 16;
 constexpr int kBurdenOfMember = 6;
 // Reserves of one holder's modules are all needed at once, and then share a wire and a disk.
 constexpr int kBurdenOfSameHolder = 3;
+// The leader's thread also seals samples.
+constexpr std::size_t kMostRankedAtOnce = 8192;
 
 // By node: the neurons of the reserves that it could still take if it is idle. Its threads are worth most in
 // a burst, so it comes first until about 6 MB/s of its wire are taken.
@@ -59,7 +62,9 @@ std::vector<bool> poor_machines(const std::vector<NodeSpec>& nodes) {
 
 entry::Place choose_reserves(const RunContext& context, const FailureDetector& detector) {
   entry::Place place;
-  if (!context.run->options.reserves || context.progress.over()) return place;
+  const RunOptions& options = context.run->options;
+  const bool is_due = options.reserves || context.progress.saved >= options.quiet_reserves_from;
+  if (!is_due || context.progress.over()) return place;
   const std::vector<NodeSpec>& nodes = context.run->nodes;
   const Placement& placement = context.placement;
   const FailureDomains& domains = context.run->domains;
@@ -79,25 +84,41 @@ entry::Place choose_reserves(const RunContext& context, const FailureDetector& d
   std::vector<int> burden = burdens(context);
   std::vector<std::int64_t> room = idle_room(context);
   std::map<NodeId, std::vector<NodeId>> chosen_for;  // by holder
+  // With fewer sets of three, a failure of many nodes is less likely to take one. They also share
+  // connections.
+  const bool shares = !options.reserves && is_large(*context.run);
+  std::map<Homes, NodeId> last_chosen;
+  std::size_t ranked = 0;
   for (ModuleId module = 0; module < placement.holders.size(); ++module) {
     const Homes staying = placement.staying(module);
     const NodeId present = placement.reserve(module);
-    if (fits(module, present) && domains.lost_with(present, staying) == 0) continue;
+    NodeId& shared = last_chosen.try_emplace({std::ranges::min(staying), std::ranges::max(staying)}, kNoNode)
+                         .first->second;
+    if (fits(module, present) && domains.lost_with(present, staying) == 0) {
+      shared = present;
+      continue;
+    }
+    if (ranked > kMostRankedAtOnce && !place.moves.empty()) break;
     std::vector<int> cost = burden;
     for (const NodeId holder : staying) {
       for (const NodeId node : chosen_for[holder]) cost[node] += kBurdenOfSameHolder;
     }
     const std::int64_t neurons = context.run->model.part(module).neurons.size();
-    const bool gets_helpers = !learns(*context.run, module);
+    const bool gets_helpers = options.reserves && !learns(*context.run, module);
     // Only one in a third zone can stand in for either holder.
     const auto rank = [&](NodeId node) {
       return std::tuple(domains.lost_with(node, staying), node != present, !memory.fits(module, node),
                         poor[node], gets_helpers && room[node] < neurons, cost[node]);
     };
-    NodeId best = kNoNode;
-    for (NodeId node = 0; node < nodes.size(); ++node) {
-      if (fits(module, node) && (best == kNoNode || rank(node) < rank(best))) best = node;
+    NodeId best = shared;
+    if (!shares || !fits(module, best) || domains.lost_with(best, staying) > 0 ||
+        !memory.fits(module, best)) {
+      best = kNoNode;
+      for (NodeId node = 0; node < nodes.size(); ++node, ++ranked) {
+        if (fits(module, node) && (best == kNoNode || rank(node) < rank(best))) best = node;
+      }
     }
+    shared = best;
     if (best == present) continue;
     place.moves.push_back({.module = module, .holders = placement.holders[module], .reserve = best});
     if (best == kNoNode) continue;

@@ -38,6 +38,7 @@ void BulletinSender::add_nodes() {
 }
 
 void BulletinSender::reported(NodeId node, NodeId branch) {
+  refiller_.reported(node);
   const bool rerouted = branches_.route(node, branch);
   if (log_.leadership() == 0) return;
   if (rerouted || detector_.report(node)->reading.clock != context_.clock.read(context_.now).clock)
@@ -144,6 +145,7 @@ void BulletinSender::send_bulletin(const std::vector<bool>& to) {
       oldest = std::min(oldest, bulletin.notices.emplace_back(notice_for(node)).placement_version);
   }
   bulletin.placement = ledger_.placement_since(oldest);
+  bulletin.refiller = refiller_.choose();
   branches_.spread(std::move(bulletin));
 }
 

@@ -3,6 +3,7 @@
 #include "consensus/replicated_log.h"
 #include "control/health/failure_detector.h"
 #include "control/input_log/ledger.h"
+#include "control/repair/refiller_choice.h"
 #include "control/reports/branches.h"
 #include "control/reports/relay_tree.h"
 
@@ -36,6 +37,7 @@ class BulletinSender {
   const FailureDetector& detector_;
   RelayTree tree_;
   Branches branches_;
+  RefillerChoice refiller_{context_, detector_};
 
   std::vector<std::vector<ModuleId>> held_;  // by node
   std::int64_t held_version_ = -1;

@@ -16,6 +16,7 @@ enum class Mode : std::uint8_t {
   kLate,      // the brain falls minutes behind the clock, which must cost no samples
   kSeries,    // 30 faults as in kFailover, each as soon as the last one is mended or a little later
   kBurst,     // a burst, with a slow machine or a lost one, after which the run must soon be on time
+  kLostPair,  // both holders of some modules go for good, and the nodes refill the record in storms
   kWeather,   // machines lose much of their time for seconds, and few ticks may be late
 };
 

@@ -38,6 +38,7 @@ void Trial::run() {
   if (mode_ == Mode::kLate) fall_behind();
   if (mode_ == Mode::kBurst) catch_up_after_burst();
   if (mode_ == Mode::kWeather) ride_out_weather();
+  if (mode_ == Mode::kLostPair) lose_a_pair();
   if (mode_ == Mode::kRuin) ruin_every_copy();
   if (mode_ == Mode::kDiverge) diverge();
   cluster_.tally().counts["ticks saved"] += cluster_.history().saved() - cluster_.setup().options.first_tick;

@@ -27,6 +27,7 @@ class Trial {
   void fall_behind();
   void catch_up_after_burst();
   void ride_out_weather();
+  void lose_a_pair();
   void ruin_every_copy();
   void diverge();
   void diverge_unseen(ModuleId faulty, NodeId faulty_node);
