@@ -40,7 +40,10 @@ class StreamReader {
   bool wait(const Handle& stream, Nanos timeout);
 
  private:
+  struct Dropped;
+
   std::shared_ptr<Session> session_;
+  std::shared_ptr<Dropped> dropped_;  // null unless it recomputes such ticks
   bool follow_;
   Progress progress_;
 };

@@ -3,6 +3,7 @@
 
 #include "base/printable.h"
 #include "bindings.h"
+#include "fork/dropped_record.h"
 
 PYBIND11_MODULE(_core, module) {
   using namespace myelin;
@@ -10,6 +11,7 @@ PYBIND11_MODULE(_core, module) {
   // A node that is not listening yet is no news to a client.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("myelin"));
   spdlog::set_level(spdlog::level::err);
+  recompute_dropped_ticks();
 
   module.attr("VERSION") = MYELIN_VERSION;
   py::register_exception<InputError>(module, "InputError", PyExc_ValueError).attr("__module__") = "myelin";

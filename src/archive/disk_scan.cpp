@@ -332,6 +332,7 @@ class DiskScan {
     found_.over = progress.over();
     found_.first_tick = setup.options.first_tick;
     found_.saved = progress.saved;
+    if (setup.options.keep > 0) found_.kept_from = kept_from(setup.options, progress.saved);
     found_.members = stored_->members();
     found_.label = setup.label;
     found_.archive = ArchivePlace::of(setup);

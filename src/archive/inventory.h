@@ -129,9 +129,11 @@ struct Inventory {
   RunLabel label;
   ArchivePlace archive;
   Archived archived;
+  Tick kept_from = 0;  // in a run with `--keep`
   MYELIN_FIELDS(bytes, module_log_bytes, setup, outcome, holdings, damaged, unread, problems, unread_segments,
                 input_log_unread, module_log_damaged, input_log_damaged, full, replica, entries, over,
-                first_tick, saved, nodes, holders, members, modules, list_pieces, label, archive, archived)
+                first_tick, saved, nodes, holders, members, modules, list_pieces, label, archive, archived,
+                kept_from)
   static constexpr std::size_t kFixedFields = 24;
 
   const Holding& holding(StreamId stream) const;

@@ -127,7 +127,8 @@ class Assessor {
       }
       for (const Tick tick : kept_pages) secure({Kind::kKeptPage, stream, tick}, homes, known);
     }
-    for (std::int64_t start = first; start + kChunkPositions <= end; start += kChunkPositions)
+    const std::int64_t kept = stream == kLogStream ? first : std::clamp(newest_.kept_from, first, end);
+    for (std::int64_t start = kept; start + kChunkPositions <= end; start += kChunkPositions)
       secure({Kind::kChunk, stream, start}, homes, known);
   }
 

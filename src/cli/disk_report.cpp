@@ -57,9 +57,15 @@ void warn_of_full_disks(const Setup& setup, const Costs& costs) {
     fmt::print(stderr, "{}. That is before the run's end: {}\n", describe(forecast, disk),
                advice_on_room(!options.archive.empty()));
   };
-  const auto uses = planned_disk_uses(setup.model, costs, setup.plan, setup.nodes, options.archive_copies());
-  if (const auto first = first_to_fill(setup.nodes, uses))
-    warn(*first, "the disk of " + setup.nodes[first->node].name);
+  const auto forecast = [&](unsigned copies_elsewhere) {
+    return first_to_fill(setup.nodes,
+                         planned_disk_uses(setup.model, costs, setup.plan, setup.nodes, copies_elsewhere));
+  };
+  std::optional<DiskForecast> first = forecast(options.archive_copies());
+  // Once the kept ticks are there, only the input log grows.
+  if (first && options.keep > 0 && first->ticks() > static_cast<double>(options.keep + kChunkTicks))
+    first = forecast(2);
+  if (first) warn(*first, "the disk of " + setup.nodes[first->node].name);
   if (options.archive.empty()) return;
   DiskForecast archive{.free = free_space_at(options.archive)};
   const Wiring wiring(setup.model);

@@ -199,6 +199,12 @@ void verify(const RunFolder& folder, bool rebuild) {
                         ", or in the archive"}[folder.setup()->options.archive_copies()],
              check.bytes,
              rebuild && check.from_disks ? "; every module was rebuilt from each holder's disk" : "");
+  const RunOptions& options = folder.setup()->options;
+  if (const Tick kept = kept_from(options, check.progress.saved); kept > options.first_tick)
+    fmt::print(
+        "of the ticks before {}, --keep has left the samples and snapshots, from which readers recompute "
+        "them\n",
+        kept);
   for (const ZoneRisk& risk : check.zone_risks) fmt::print("too few zones: {}\n", risk.text);
   if (check.zone_risks.empty() && !check.zone_of_two_members.empty()) {
     fmt::print(stderr,

@@ -61,6 +61,7 @@ class RestoredCopy {
   void confirm(const entry::Save& save) {
     auto [chunks, snapshots] = retraced_.confirm({save.to, save.digests.at(part_)});
     for (const std::vector<BlockPtr>& blocks : chunks) {
+      if (blocks.front()->from < kept_from(run_.options, saved_)) continue;
       archive::PutChunk chunk{part_, blocks.front()->from};
       for (const BlockPtr& block : blocks) chunk.items.push_back(block->record);
       if (!archive_stands_in(chunk)) store_in_portions(std::move(chunk));

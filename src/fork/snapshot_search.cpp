@@ -159,6 +159,10 @@ class Search {
   bool is_saved(const Snapshot& snapshot) {
     const auto last = std::ranges::find(snapshot.blocks, tick_, &Block::to);
     if (last == snapshot.blocks.end()) return false;
+    // The record would have to be recomputed. Whatever follows from it is matched with the input log.
+    if (tick_ <= kept_from(setup_.options, record_.progress.saved) &&
+        std::ranges::binary_search(setup_.options.snapshots, tick_))
+      return true;
     const std::vector<Bytes> items = record_.read(snapshot.checkpoint->module, tick_ - kBlockTicks, tick_)();
     return decode_record_block(items.at(0)).digest == (*last)->digest;
   }

@@ -51,7 +51,8 @@ struct Extent {
 std::vector<Extent> extents(const Setup& setup, const Outcome& outcome) {
   std::vector<Extent> all{{kLogStream, 0, outcome.progress.entries, outcome.members.at(0)}};
   for (ModuleId module = 0; const std::vector<Holder>& holders : outcome.placement.holders) {
-    all.push_back({module++, setup.options.first_tick, outcome.progress.saved, holders.at(0).node});
+    all.push_back({module++, kept_from(setup.options, outcome.progress.saved), outcome.progress.saved,
+                   holders.at(0).node});
   }
   return all;
 }
@@ -138,11 +139,13 @@ void fetch_lists(const RunFolder& run, Setup& setup) {
   }
 }
 
-// With the snapshots that were asked for and reached, and one at its end. It has no archive.
+// With the snapshots that were asked for and reached, and one at its end. Dropped ticks need the others too.
+// It has no archive.
 Setup with_last_snapshot(Setup setup, Tick saved) {
   const Tick last = round_down(saved, kBlockTicks);
   std::erase_if(setup.options.snapshots, [&](Tick tick) {
-    return tick >= last || std::ranges::binary_search(setup.options.unasked_snapshots, tick);
+    return tick >= last ||
+           (setup.options.keep == 0 && std::ranges::binary_search(setup.options.unasked_snapshots, tick));
   });
   setup.options.unasked_snapshots.clear();
   setup.options.archive.clear();

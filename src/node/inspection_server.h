@@ -12,8 +12,8 @@ namespace myelin {
 // Tells clients what this node's disk holds of a run.
 class InspectionServer {
  public:
-  // It gets every answer too, to have the damage in it repaired.
-  using Findings = std::function<void(const msg::Inspection&)>;
+  // It gets every answer too, to have the damage in it repaired, and to add what only a live run knows.
+  using Findings = std::function<void(msg::Inspection&)>;
   // It is called before the disk is read.
   using Expect = std::function<Findings(RunId, const msg::Inspect&)>;
 

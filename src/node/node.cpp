@@ -140,10 +140,13 @@ class NodeActor final : public Node {
         participant != nullptr ? participant->due_on_disk(request.saved) : Participant::Reaches());
   }
 
-  void repair(RunId run, const Participant::Reaches& due, const msg::Inspection& found) {
+  void repair(RunId run, const Participant::Reaches& due, msg::Inspection& found) {
     const archive::Inventory inventory = archive::decode_inventory(found.inventory);
     if (Participant* participant = current_.in(run); participant != nullptr && !current_.joining()) {
       participant->repair(found, inventory, due);
+      if (const RunOptions& options = participant->blueprint()->options;
+          options.keep > 0 && participant->informed())
+        found.kept_from = kept_from(options, participant->progress().saved);
       // Where pages are damaged, `verify` counts on an older checkpoint that only the disk may still have.
       if (participant->informed() && participant->has_pages()) current_.note_repair(run);
     }

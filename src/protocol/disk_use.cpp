@@ -54,7 +54,7 @@ std::string describe(const DiskForecast& forecast, std::string_view disk) {
 std::string advice_on_room(bool has_archive) {
   return fmt::format(
       "make room, use more machines, {}or set `record = false` for populations that you will not read",
-      has_archive ? "" : "give `run --archive DIR`, ");
+      has_archive ? "" : "give `run --archive DIR` or `--keep MINUTES`, ");
 }
 
 }  // namespace myelin

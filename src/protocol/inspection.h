@@ -49,7 +49,8 @@ struct Inspection {
   bool at_work = false;               // this is no answer yet. With a problem, the disk hangs
   bool draining = false;              // or drained, so its copies may go at any time
   std::vector<HeldItems> archived;
-  MYELIN_FIELDS(request, held, inventory, problems, at_work, draining, archived)
+  Tick kept_from = 0;  // in a live run with `--keep`, once the disk has been read
+  MYELIN_FIELDS(request, held, inventory, problems, at_work, draining, archived, kept_from)
   static constexpr std::size_t kFixedFields = 6;
 };
 

@@ -32,6 +32,8 @@ void check_options(const RunOptions& options, std::size_t sensors) {
   MYELIN_WELL_FORMED(options.page_bytes > 0 && options.sweep_step > 0 && options.sweep_step <= kChunkTicks &&
                      options.sweep_step % kBlockTicks == 0);
   MYELIN_WELL_FORMED(options.arms.period >= 0 && options.arms.period <= kMaxTick);
+  MYELIN_WELL_FORMED(options.keep >= 0 && options.keep <= kMaxTick &&
+                     (options.keep == 0 || options.archive.empty()));
   MYELIN_WELL_FORMED(options.sensor_modes.size() == sensors);
   for (const SensorMode mode : options.sensor_modes) MYELIN_WELL_FORMED(mode <= SensorMode::kReplay);
 }

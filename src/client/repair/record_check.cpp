@@ -76,6 +76,7 @@ class Checker {
   std::set<std::string> archive_problems_;
   bool archive_unread_ = false;
   RecordCheck result_;
+  Tick kept_from_ = kept_from(setup_.options, result_.progress.saved);  // a live run moves it on
   ZoneRisks risks_{setup_, result_.progress.over()};
   const bool has_lone_member_ = lone_member(risks_.domains(), members_) != kNoNode;
   LeavingNodes leaving_{risks_.domains()};
@@ -145,6 +146,7 @@ void Checker::inspect(msg::Inspect request) {
     std::ranges::copy(inventory.problems, std::back_inserter(found.problems));
     if (std::ranges::any_of(found.problems, tells_of_hang)) stalled_[node] = setup_.nodes[node].name;
     if (found.at_work) continue;
+    if (setup_.options.keep > 0) kept_from_ = std::max(kept_from_, found.kept_from);
     note_archived(node, found, inventory.archived);
     if (found.draining) {
       leaving_.add(node);
@@ -307,6 +309,7 @@ Shortage Checker::judge_item(StreamId stream, std::int64_t position, std::vector
 
 void Checker::judge_chunk(StreamId stream, std::int64_t from, bool was_read) {
   Holdings& holdings = streams_[stream];
+  if (stream != kLogStream && from < kept_from_) return holdings.chunk.clear();
   std::vector<NodeId> listing;
   for (const auto& [node, inventory] : inventories_) {
     if (!was_read && inventory.holding(stream).has_chunk(from)) listing.push_back(node);

@@ -22,6 +22,11 @@ DiskOutlook disk_outlook(const ClusterView& cluster) {
     }
   }
   outlook.first = first_to_fill(setup.nodes, uses);
+  // Nodes count the record's growth until they begin to drop it.
+  const Tick filling = setup.options.first_tick + setup.options.keep + kChunkTicks - progress.saved;
+  if (outlook.first && setup.options.keep > 0 && filling > 0 &&
+      outlook.first->ticks() > static_cast<double>(filling))
+    outlook.first.reset();
   if (!outlook.first) return outlook;
   outlook.text = describe(*outlook.first, "the disk of " + setup.nodes[outlook.first->node].name);
   if (outlook.first->ticks() < static_cast<double>(progress.end - progress.saved)) {

@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "store/layout.h"
+#include "store/run_on_disk.h"
 
 namespace myelin {
 
@@ -15,6 +16,16 @@ void let_go_of_archived(Files& files, RunId run, Digest stamp, const std::string
   MYELIN_CHECK(!path.starts_with(layout::record(run, kLogStream)));
   if (setup_stamp(files, run) != stamp) throw RunError("the run's setup has just changed");
   files.remove(path);
+}
+
+void let_go_of_old_chunks(Files& files, const Setup& setup, Tick saved) {
+  const Tick kept = kept_from(setup.options, saved);
+  for (const auto& [stream, starts] : list_chunks(files, setup.id)) {
+    for (const Tick start : starts) {
+      if (stream != kLogStream && start >= setup.options.first_tick && start < kept)
+        files.remove(layout::chunk(setup.id, stream, start));
+    }
+  }
 }
 
 }  // namespace myelin

@@ -15,4 +15,8 @@ Digest setup_stamp(Files& files, RunId run);
 // is replicated. Throws RunError, and removes nothing, if the disk has had another setup since.
 void let_go_of_archived(Files& files, RunId run, Digest stamp, const std::string& path);
 
+// Removes the modules' chunks that `--keep` does not ask for once so many ticks are saved, which is none
+// without that option. The samples and the snapshots stay, and they determine those chunks. Throws DiskError.
+void let_go_of_old_chunks(Files& files, const Setup& setup, Tick saved);
+
 }  // namespace myelin
