@@ -8,9 +8,7 @@ Exit status: 0 if the record equals its replay, 1 if it does not or a command fa
 import argparse
 import json
 import os
-import re
 import signal
-import statistics
 import sys
 import tempfile
 import time
@@ -18,9 +16,8 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from local_cluster import LocalCluster, enter_own_network
+from move_phases import by_copies, describe, moves_in
 from program import BenchmarkError, Figures, add_program_option, await_folder, count, machine, workload
-
-ARRIVAL = re.compile(r"is on time here at tick (\d+), after (\d+) ms and (\d+) bytes")
 
 
 def parse_options() -> argparse.Namespace:
@@ -50,19 +47,6 @@ def ring(regions: int, neurons: int) -> str:
     return text
 
 
-def describe(arrivals: list[tuple[int, ...]]) -> Figures:
-    if not arrivals:
-        return {"moves": 0}
-    _, times_ms, sizes = zip(*arrivals, strict=True)
-    return {
-        "moves": len(arrivals),
-        "median_ms": statistics.median(times_ms),
-        "worst_ms": max(times_ms),
-        "median_mb": round(statistics.median(sizes) / 1e6, 1),
-        "most_mb": round(max(sizes) / 1e6, 1),
-    }
-
-
 def sent_bytes() -> int:
     ports = [line.split() for line in Path("/proc/net/dev").read_text().splitlines() if "port" in line]
     return sum(int(port[1]) for port in ports)
@@ -80,9 +64,9 @@ def measure(options: argparse.Namespace, folder: Path, stack: ExitStack) -> Figu
         cluster.confine(index, cores[index * share : (index + 1) * share])
     cluster.start(options.nodes, options.threads, options.wire)
     ticks = 1000 * options.seconds
-    moves = ["--stay"] if options.slow or options.gap == 0 else ["--random-moves", options.gap]
+    moving = ["--stay"] if options.slow or options.gap == 0 else ["--random-moves", options.gap]
     start = stack.enter_context(myelin.background(signal.SIGTERM))
-    runner = start("run", model, "--cluster", cluster.file, "--out", run, "--ticks", ticks, *moves)
+    runner = start("run", model, "--cluster", cluster.file, "--out", run, "--ticks", ticks, *moving)
     await_folder(runner, run)
     for index in range(options.nodes if options.slow else 0):
         time.sleep(3)
@@ -91,14 +75,14 @@ def measure(options: argparse.Namespace, folder: Path, stack: ExitStack) -> Figu
         raise BenchmarkError(f"the run failed\n{log.read_text()}")
     sent = sent_bytes()
     report = json.loads(myelin.output("report", run, "--json"))
-    arrivals = [tuple(map(int, found)) for found in ARRIVAL.findall(log.read_text())]
+    moves = moves_in(log.read_text())
     myelin.output("replay", run, "--cluster", cluster.file, "--out", folder / "again")
     if myelin.output("digest", run) != myelin.output("digest", folder / "again"):
         raise BenchmarkError("the record differs from its replay")
     return {
-        "first_quarter": describe([arrival for arrival in arrivals if arrival[0] < ticks / 4]),
-        "last_quarter": describe([arrival for arrival in arrivals if arrival[0] > 3 * ticks / 4]),
-        "all": describe(arrivals),
+        "first_quarter": describe([move for move in moves if move["tick"] < ticks / 4]),
+        "last_quarter": describe([move for move in moves if move["tick"] > 3 * ticks / 4]),
+        "by_copies": by_copies(moves),
         "sent_mb_s_for_a_module": round(sent / 1e6 / report["wall_s"] / options.regions, 2),
         **{key: report[key] for key in ["overrun_ticks", "lateness_ms", "publish_lag_ms", "computed_once"]},
     }

@@ -21,12 +21,12 @@ bool has_room(const Tail& tail, Tick saved, bool learns, bool memory_is_short) {
   return tail.end() - start < kMaxTicks && (fits || tail.end() < saved + kFeedHistory);
 }
 
-Computation::Computation(RunContext& context, ModuleLog& log, PageStore& pages, TickPort& port,
-                         ModuleId module, std::shared_ptr<const SynapseLists> lists, bool may_grow)
-    : context_(context), log_(log), pages_(pages), port_(port), module_(module) {
+Computation::Computation(RunContext& context, HeadStart& tails, PageStore& pages, TickPort& port,
+                         ModuleId module, std::shared_ptr<const SynapseLists> lists, Conditions conditions)
+    : context_(context), tails_(tails), pages_(pages), port_(port), module_(module) {
   port.post([module, lists = std::move(lists)](Scheduler& scheduler) { scheduler.open(module, lists); });
   start_over();
-  poll(may_grow);
+  poll(conditions);
 }
 
 Computation::~Computation() {
@@ -43,27 +43,31 @@ void Computation::start_over() {
   };
   output_->fail = [this](const std::string& cause) { fail(": " + cause); };
   checkpoint_ = handed_until_ = taken_until_ = -1;
+  ticks_on_time_ = 0;
   loader_.reset();
   limits_.reset();
 }
 
-void Computation::poll(bool may_grow) {
-  const Tail& tail = log_.tail(module_);
-  RunnerOrders orders{.room_until = may_grow ? room_until() : tail.end(),
+void Computation::poll(Conditions conditions) {
+  const Tail& tail = tails_.tail();
+  RunnerOrders orders{.room_until = conditions.may_grow ? room_until() : tail.end(),
                       .wants_checkpoint = std::exchange(checkpoint_wanted_, false),
-                      .wants_midway = std::exchange(midway_wanted_, false)};
+                      .wants_midway = std::exchange(midway_wanted_, false),
+                      .moves_in = conditions.moves_in};
   // It would only fail there again, and never get to save the ticks before.
   orders.room_until = std::min(orders.room_until, context_.failing);
   // The log has only the tick, so a new copy has to meet the failure itself once the ticks before are saved.
   if (context_.progress.saved < context_.progress.failing)
     orders.room_until = std::min(orders.room_until, context_.progress.failing);
   // Neither its own log nor the senders can carry an older tail forward. Its twin will replace it.
-  if (tail.end() >= std::max(tail.base(), context_.progress.saved - kLongestReach)) offer_tail(orders);
+  if (!conditions.awaits_state &&
+      tail.end() >= std::max(tail.base(), context_.progress.saved - kLongestReach))
+    offer_tail(orders);
   if (learns_) {
     const Tick room = static_cast<Tick>(PageStore::kMostWaiting) - static_cast<Tick>(pages_.waiting());
     orders.pages_room_until = std::max(taken_until_, checkpoint_) + room * kBlockTicks;
   }
-  const std::array told{orders.logged_end, orders.room_until, orders.pages_room_until};
+  const std::array told{orders.logged_end, orders.room_until, orders.pages_room_until, Tick{orders.moves_in}};
   if (std::exchange(limits_, told) == told && !orders.checkpoint && !orders.wants_checkpoint &&
       !orders.wants_midway && orders.pages.empty() && orders.logged.empty())
     return;
@@ -75,7 +79,7 @@ void Computation::poll(bool may_grow) {
 
 // Null if the runner had best go on as it is, or there is none to go on from.
 CheckpointPtr Computation::checkpoint_to_load() const {
-  const Tail& tail = log_.tail(module_);
+  const Tail& tail = tails_.tail();
   const CheckpointPtr whole = pages_.whole_by(tail, tail.end());
   if (loader_) {
     const CheckpointPtr& begun = loader_->checkpoint();
@@ -96,7 +100,7 @@ void Computation::go_on_from_midway(Tick tick, Bytes state) {
 }
 
 CheckpointPtr Computation::midway_to_load() {
-  const Tail& tail = log_.tail(module_);
+  const Tail& tail = tails_.tail();
   if (!midway_ || midway_->tick >= tail.end() + kBlockTicks) return nullptr;
   auto midway = std::make_shared<Checkpoint>(*std::exchange(midway_, std::nullopt));
   if (midway->tick <= std::max(bound_for(), tail.start() + kBlockTicks)) return nullptr;
@@ -105,7 +109,7 @@ CheckpointPtr Computation::midway_to_load() {
 }
 
 void Computation::offer_tail(RunnerOrders& orders) {
-  const Tail& tail = log_.tail(module_);
+  const Tail& tail = tails_.tail();
   const CheckpointPtr checkpoint = checkpoint_to_load();
   if (loader_ ? loader_->checkpoint() != checkpoint : checkpoint && !checkpoint->pages.empty()) {
     start_over();
@@ -131,7 +135,7 @@ void Computation::offer_tail(RunnerOrders& orders) {
 }
 
 void Computation::offer_checkpoint(const CheckpointPtr& checkpoint, RunnerOrders& orders) {
-  const Tail& tail = log_.tail(module_);
+  const Tail& tail = tails_.tail();
   loader_.reset();
   orders.checkpoint = checkpoint;
   checkpoint_ = checkpoint->tick;
@@ -147,7 +151,7 @@ void Computation::offer_checkpoint(const CheckpointPtr& checkpoint, RunnerOrders
 Tick Computation::room_until() const {
   constexpr std::size_t kMostBytesAhead = 8 << 20;
   constexpr std::size_t kMostBlocksAhead = 32;
-  const Tail& tail = log_.tail(module_);
+  const Tail& tail = tails_.tail();
   const std::size_t fitting =
       tail.end() > tail.start() ? kMostBytesAhead / tail.block_at(tail.end() - 1)->bytes() : 0;
   const Tick until =
@@ -160,8 +164,10 @@ Tick Computation::room_until() const {
 }
 
 void Computation::take(const BlockPtr& block, const CheckpointPtr& checkpoint, const PageFilePtr& page) {
-  Tail& tail = log_.tail(module_);
+  Tail& tail = tails_.tail();
   if (!block->is_stub()) taken_until_ = block->to();
+  for (const std::int64_t lateness_us : block->lateness_us)
+    ticks_on_time_ = lateness_us > 0 ? 0 : ticks_on_time_ + 1;
   if (block->from < tail.start()) return;
   const bool is_new = block->from == tail.end();
   if (is_new ? !tail.continues_with(*block) : !tail.matches({block->reach(), block->digest}))

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "node/head_start.h"
 #include "node/intake_loader.h"
 #include "node/page_loader.h"
 #include "node/tick_port.h"
-#include "store/module_log.h"
 
 namespace myelin {
 
@@ -13,13 +13,19 @@ inline constexpr std::size_t kMostTailBytes = 256 << 20;
 // the runner's blocks against the tail or adds them to it.
 class Computation {
  public:
-  Computation(RunContext& context, ModuleLog& log, PageStore& pages, TickPort& port, ModuleId module,
-              std::shared_ptr<const SynapseLists> lists, bool may_grow);
+  struct Conditions {
+    bool may_grow = true;
+    bool moves_in = false;      // as in RunnerOrders
+    bool awaits_state = false;  // a fresh one is on its way, so the tail's is not worth loading
+  };
+
+  Computation(RunContext& context, HeadStart& tails, PageStore& pages, TickPort& port, ModuleId module,
+              std::shared_ptr<const SynapseLists> lists, Conditions conditions);
   ~Computation();
   Computation(const Computation&) = delete;
   Computation& operator=(const Computation&) = delete;
 
-  void poll(bool may_grow);
+  void poll(Conditions conditions);
   // The tail has been replaced.
   void start_over();
   // One will be made within two blocks.
@@ -32,11 +38,14 @@ class Computation {
   Tick tick() const { return output_->tick; }  // the next to compute, or -1
   // Or that of the checkpoint which it is loading.
   Tick bound_for() const { return std::max(tick(), checkpoint_); }
-  bool live() const { return tick() >= log_.tail(module_).end(); }
+  bool live() const { return tick() >= tails_.tail().end(); }
   FeedId waiting_for() const { return output_->waiting_for; }
   Nanos tick_cost() const { return output_->tick_cost; }
   std::uint64_t tick_events() const { return output_->tick_events; }
   bool follows() const { return output_->follows; }
+  bool built() const { return output_->built; }
+  // Of its latest blocks' ticks, how many in a row.
+  Tick ticks_on_time() const { return ticks_on_time_; }
 
  private:
   void offer_tail(RunnerOrders& orders);
@@ -48,7 +57,7 @@ class Computation {
   void fail(const std::string& failure);
 
   RunContext& context_;
-  ModuleLog& log_;
+  HeadStart& tails_;
   PageStore& pages_;
   TickPort& port_;
   const ModuleId module_;
@@ -60,11 +69,12 @@ class Computation {
   std::optional<PageLoader> loader_;
   IntakeLoader intake_{context_.host};
   Tick taken_until_ = -1;  // from the runner
+  Tick ticks_on_time_ = 0;
 
   // What the runner has been told.
   Tick checkpoint_ = -1;
   Tick handed_until_ = -1;
-  std::optional<std::array<Tick, 3>> limits_;
+  std::optional<std::array<Tick, 4>> limits_;
 };
 
 // Whether the tail may grow. This bounds a node's memory while saving is stalled or its disk is slow.

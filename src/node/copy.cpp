@@ -20,6 +20,7 @@ constexpr Nanos kYouth = 3 * kSecond;
 // For a home that was paused or has restarted to get its module back, and a past that is worth that wait.
 constexpr Nanos kTimeForHome = 10 * kSecond;
 constexpr Tick kLongPast = 8 * kChunkTicks;
+constexpr Nanos kTimeForState = kSecond;
 
 }  // namespace
 
@@ -55,11 +56,48 @@ bool Copy::is_awaited() const {
   return (stays(role()) && !is_lodged()) || stands_in();
 }
 
+bool Copy::moves_in() const {
+  const Placement& placement = context_.placement;
+  return context_.run->options.paced && context_.running() &&
+         std::ranges::any_of(std::array<std::size_t, 2>{0, 1}, [&](std::size_t slot) {
+           return placement.bound_for(module_, slot) == context_.self &&
+                  placement.computer(module_, slot) != context_.self;
+         });
+}
+
+bool Copy::lacks_fresh_state() const {
+  return arrival_ && !learns_ && moves_in() && !arrival_->has_made(Arrival::Step::kStateCame) &&
+         !arrival_->has_made(Arrival::Step::kLoaded) && saving_goes_on() &&
+         newest().checkpoints().back()->tick + kMostRecomputed / 2 + kUsualSavingLag <
+             std::max(newest().end(), context_.progress.saved);
+}
+
+bool Copy::awaits_turn() const { return lacks_fresh_state() && !arrival_->has_made(Arrival::Step::kAsked); }
+
+std::size_t Copy::state_bytes_due() const {
+  constexpr std::size_t kUsualBytesOfANeuron = 12;
+  if (!lacks_fresh_state() || awaits_turn() ||
+      context_.now >= arrival_->time_of(Arrival::Step::kAsked) + kTimeForState)
+    return 0;
+  return pieces_.lacking(source()).value_or(kUsualBytesOfANeuron *
+                                            context_.run->model.part(module_).neurons.size());
+}
+
+bool Copy::saving_goes_on() const {
+  constexpr Nanos kStall = kSecond;
+  return context_.running() && context_.now < confirmation_.rhythm().last_move() + kStall;
+}
+
 // A fresh checkpoint is of no use to saving until the mark has passed it, which the others must do alone.
 bool Copy::is_lean() const {
-  constexpr Nanos kStall = kSecond;
-  return (visit() == Visit::kCalled || is_third_disk()) && !learns_ && context_.running() &&
-         context_.now < confirmation_.rhythm().last_move() + kStall;
+  const bool computes = visit() == Visit::kCalled || (visit() == Visit::kRelieved && head_start_.is_on());
+  return (computes || is_third_disk()) && !learns_ && saving_goes_on();
+}
+
+// Until it has computed for a while, others must send the spikes from before its checkpoint.
+bool Copy::needs_no_past() const {
+  const bool is_worth_it = context_.run->options.first_tick + kMostRecomputed < context_.progress.saved;
+  return is_lean() && head_start_.log_is_empty() && (head_start_.is_on() || (moves_in() && is_worth_it));
 }
 
 bool Copy::starts_too_late() const {
@@ -68,6 +106,8 @@ bool Copy::starts_too_late() const {
 
 CopyFacts::Tail Copy::tail_state() const {
   if (pages_.lost(tail())) return CopyFacts::Tail::kUnusable;
+  if (needs_no_past())
+    return head_start_.is_on() ? reach_of_tail(context_, newest()) : CopyFacts::Tail::kUnusable;
   if (is_lean() && tail().base() != kMaxTick) return reach_of_tail(context_, tail());
   return state_of_tail(context_, tail());
 }
@@ -99,32 +139,44 @@ CopyFacts Copy::facts() const {
                   .run_over = context_.progress.over(),
                   .wrong = confirmation_.wrong(),
                   .tail = tail_state(),
-                  .full = !may_grow(),
+                  .full = !may_grow(needs_no_past() ? newest() : tail()),
                   .unconfirmed = confirmed().tick + kChunkTicks <= std::min(saved, tail().end()),
                   .runner = CopyFacts::Runner::kNone,
                   .late = late_,
                   .blocks_first = young() && !learns_ &&
                                   (saving_lags_ || (role() == HolderRole::kExtra && !holder->computes)),
                   .in_reserve = is_third_disk(),
-                  .skips_past = skips_past_,
+                  .skips_past = awaits_turn() ? std::nullopt : skips_past_,
                   .lean = is_lean(),
                   .parts = visit() == Visit::kParts,
-                  .lodged = is_lodged() && !learns_};
+                  .lodged = is_lodged() && !learns_,
+                  .head_start = needs_no_past(),
+                  .awaits_turn = awaits_turn()};
   if (computation_) {
     facts.runner = computation_->live() ? CopyFacts::Runner::kLive : CopyFacts::Runner::kReplaying;
     // A late run may leave this copy no time at all, and one checkpoint after another would only fill the
     // wire.
+    // So would they for a guest that cannot catch up.
     const bool just_had_one =
-        context_.progress.lateness_us > 0 && context_.now < given_checkpoint_at_ + kSecond;
-    facts.far_behind =
-        !just_had_one && computation_->tick() + kMostRecomputed < std::max(tail().end(), saved);
+        (context_.progress.lateness_us > 0 && context_.now < given_checkpoint_at_ + kSecond) ||
+        (arrival_ && arrival_->has_made(Arrival::Step::kStateCame) && moves_in() &&
+         context_.now <
+             std::max(given_checkpoint_at_, arrival_->time_of(Arrival::Step::kStateCame)) + 2 * kSecond);
+    facts.far_behind = !just_had_one && !facts.awaits_turn &&
+                       computation_->tick() + kMostRecomputed < std::max(newest().end(), saved);
     // The twin may have many, of which only the newest is worth its time on the wire.
-    const Tick recent = std::max(tail().end(), saved) - kUsualSavingLag;
+    const Tick recent = std::max(newest().end(), saved) - kUsualSavingLag;
     if (facts.far_behind && late_ && context_.running() && !facts.blocks_first && !learns_ &&
-        tail().checkpoints().back()->tick + kMostRecomputed / 2 < recent)
+        newest().checkpoints().back()->tick + kMostRecomputed / 2 < recent)
       facts.skips_past = recent;
   }
   return facts;
+}
+
+Computation::Conditions Copy::conditions() const {
+  return {.may_grow = may_grow(newest()),
+          .moves_in = moves_in(),
+          .awaits_state = lacks_fresh_state() && context_.now < arrival_->began() + kTimeForState};
 }
 
 // The others have saved ticks without it. Its own tail may be so far ahead that the run ends first.
@@ -196,7 +248,7 @@ bool Copy::disk_lags() const {
   return !all_archived() && tail().end() >= chunk_store_.archived() + 3 * kChunkTicks / 2;
 }
 
-bool Copy::may_grow() const {
+bool Copy::may_grow(const Tail& growing) const {
   const std::size_t for_snapshots = snapshots_.bytes_waiting(tail());
   // Without a pace to keep, nothing is gained by piling those up.
   constexpr std::size_t kMostUnpacedBytes = 16 << 20;
@@ -207,7 +259,7 @@ bool Copy::may_grow() const {
   if (log_.is_backed_up() || (memory_is_short_ && disk_lags()) ||
       (is_short && snapshots_.lags(confirmed().tick)))
     return false;
-  return has_room(tail(), context_.progress.saved, learns_, is_short);
+  return has_room(growing, context_.progress.saved, learns_, is_short);
 }
 
 void Copy::poll(Tick paced_limit, bool memory_is_short) {
@@ -215,6 +267,7 @@ void Copy::poll(Tick paced_limit, bool memory_is_short) {
   released_at_ = held() ? std::nullopt : std::optional(released_at_.value_or(context_.progress.saved));
   if (std::exchange(was_guest_, visit() != Visit::kNone) && keeps_record()) begin_youth();
   start_or_stop_runner();
+  end_head_start();
   if (held()) lists_.poll(tail_state() == CopyFacts::Tail::kReachesSaved);
   confirmation_.poll();
   keep_record();
@@ -227,10 +280,11 @@ void Copy::poll(Tick paced_limit, bool memory_is_short) {
   if (keeps_record() && !context_.progress.over() && files_lacking() == 0 && !old_chunks_wait())
     snapshots_.complete();
   if (computation_) handover_.poll(*computation_);
-  if (computation_) computation_->poll(may_grow());
+  if (computation_ && head_start_.orders_base(computation_->tick())) computation_->ask_for_checkpoint();
+  if (computation_) computation_->poll(conditions());
   watch_pace(paced_limit);
-  fetcher_.poll(tail(), facts());
-  if (!confirmation_.wrong()) shipper_.poll(tail(), confirmed().tick);
+  fetcher_.poll(fetched(), facts());
+  if (!confirmation_.wrong()) shipper_.poll(newest(), confirmed().tick);
 }
 
 void Copy::start_or_stop_runner() {
@@ -238,12 +292,50 @@ void Copy::start_or_stop_runner() {
   if (action == RunnerAction::kStop) {
     computation_.reset();
     arrival_.reset();
+    moved_in_ = false;
+    head_start_.give_up();
     lists_.forgo();
   } else if (action == RunnerAction::kStart) {
-    if (!arrival_ && context_.running()) arrival_.emplace(context_.now);
+    if (!arrival_ && context_.running()) arrival_.emplace(context_, module_);
     if (auto lists = lists_.take())
-      computation_.emplace(context_, log_, pages_, port_, module_, std::move(lists), may_grow());
+      computation_.emplace(context_, head_start_, pages_, port_, module_, std::move(lists), conditions());
   }
+}
+
+void Copy::replace_tail(Tail next) {
+  const Tick start = next.start();
+  log_.put(module_, std::move(next));
+  chunk_store_.restart_at(start);
+  confirmation_.start_over();
+}
+
+void Copy::end_head_start() {
+  if (std::optional<Tail> whole = head_start_.take_whole()) {
+    replace_tail(std::move(*whole));
+  } else if (head_start_.is_overtaken()) {
+    // Receivers may be waiting for spikes from before its checkpoint, which the log now has.
+    const bool lacks_spikes = newest().start() + kLongestReach > context_.progress.saved;
+    if (!head_start_.rejoin()) fail_by_difference("another holder");
+    if (computation_ && lacks_spikes) computation_->start_over();
+  } else {
+    return;
+  }
+  if (arrival_) arrival_->note(Arrival::Step::kCounts, tail().end());
+}
+
+void Copy::fail_by_difference(const std::string& other) {
+  context_.fail(fmt::format("the copies of module {} on {} and {} differ before tick {}",
+                            context_.run->model.part_name(module_), context_.run->nodes[context_.self].name,
+                            other, tail().end()));
+}
+
+void Copy::watch_arrival(bool is_on_time) {
+  const Tick tick = computation_->tick();
+  if (computation_->built()) arrival_->note(Arrival::Step::kBuilt);
+  if (tick >= 0) arrival_->note(Arrival::Step::kLoaded);
+  if (is_on_time) arrival_->note(Arrival::Step::kOnTime, tick);
+  if (std::exchange(moved_in_, moves_in()) && !moved_in_ && context_.running())
+    arrival_->note(Arrival::Step::kTookOver, tick);
 }
 
 void Copy::watch_pace(Tick paced_limit) {
@@ -255,14 +347,13 @@ void Copy::watch_pace(Tick paced_limit) {
   if (!computation_ || !context_.run->options.paced) return;
   const Tick to_spare = computation_->tick() + kBlockTicks - paced_limit;
   late_ = to_spare < 0;
-  if (arrival_ && to_spare >= kBlockTicks - context_.run->options.lead / kTickLength)
-    std::exchange(arrival_, std::nullopt)->tell(context_, module_, computation_->tick());
+  if (arrival_) watch_arrival(to_spare >= kBlockTicks - context_.run->options.lead / kTickLength);
   if (late_ && context_.running() && !learns_) skips_past_ = worth_skipping();
   if (context_.running() && !late_) context_.wake_at(context_.now + (to_spare + 1) * kTickLength);
 }
 
 std::optional<Tick> Copy::worth_skipping() const {
-  const Tick from = std::max(computation_->bound_for(), tail().checkpoints().back()->tick);
+  const Tick from = std::max(computation_->bound_for(), newest().checkpoints().back()->tick);
   const auto leader = context_.placement.leaders.find(module_);
   if (leader != context_.placement.leaders.end() && leader->second == context_.self) {
     // It recomputes what costs no more than that many calm ticks. Its twin has gone on while the last
@@ -272,7 +363,7 @@ std::optional<Tick> Copy::worth_skipping() const {
     const Tick margin = std::max(least, static_cast<Tick>(kFreshTicks / std::max(surge, 1.0)));
     return std::max(from + margin, context_.progress.saved - kFreshTicks / 2);
   }
-  return end_of_burst(tail(), std::max(from, tail().end() - kMostRecomputed));
+  return end_of_burst(newest(), std::max(from, newest().end() - kMostRecomputed));
 }
 
 void Copy::prune() {
@@ -323,13 +414,13 @@ void Copy::receive(NodeId from, const msg::Fetch& fetch) {
   if (asker == nullptr || !asker->computes || !computation_ || !computation_->live() ||
       handover_.serves(from, *computation_))
     return;
-  if (fetch.lean && fetch.from < tail().start()) {
-    if (shipper_.await_fresh_checkpoint(from, tail())) computation_->ask_for_checkpoint();
+  if (fetch.lean && fetch.from < newest().start()) {
+    if (shipper_.await_fresh_checkpoint(from, newest())) computation_->ask_for_checkpoint();
     return;
   }
-  const Tick newest = tail().checkpoints().back()->tick;
-  if (fetch.skips ? newest <= fetch.checkpoint && fetch.checkpoint < computation_->tick()
-                  : newest + kMostRecomputed < tail().end() && fetch.checkpoint < tail().end())
+  const Tick last = newest().checkpoints().back()->tick;
+  if (fetch.skips ? last <= fetch.checkpoint && fetch.checkpoint < computation_->tick()
+                  : last + kMostRecomputed < newest().end() && fetch.checkpoint < newest().end())
     computation_->ask_for_checkpoint();
 }
 
@@ -354,25 +445,26 @@ void Copy::receive(NodeId from, msg::Shipment& shipment) {
   const CopyState state = state_of(facts());
   if (!pieces_.complete(from, shipment) || !takes_shipments(state)) return;
   if (arrival_) arrival_->count(shipment);
+  if (!shipment.checkpoints.empty() &&
+      shipment.checkpoints.back()->tick + kMostRecomputed > context_.progress.saved) {
+    given_checkpoint_at_ = context_.now;
+    if (arrival_) arrival_->note(Arrival::Step::kStateCame);
+  }
+  if (shipment.blocks.empty()) {
+    if (needs_no_past() && head_start_.begin(shipment.checkpoints.front()) && computation_)
+      computation_->start_over();
+    return;
+  }
   const Tick start = shipment.blocks.front()->from;
   if (shipment.afresh && (tail().end() < start || state == CopyState::kStranded)) {
     // The old tail may hold the only other copy of a chunk.
     if (confirmation_.heard() < std::min(start, tail().end()) || !all_archived()) return;
-    log_.put(module_, Tail(start, shipment.checkpoints.front()));
-    chunk_store_.restart_at(start);
-    confirmation_.start_over();
-    if (computation_) computation_->start_over();
+    replace_tail(Tail(start, shipment.checkpoints.front()));
+    if (computation_ && !head_start_.is_on()) computation_->start_over();
   }
-  if (!unpack_shipment(shipment, tail())) {
-    const std::vector<NodeSpec>& nodes = context_.run->nodes;
-    context_.fail(fmt::format("the copies of module {} on {} and {} differ before tick {}",
-                              context_.run->model.part_name(module_), nodes[context_.self].name,
-                              nodes[from].name, tail().end()));
-  }
+  if (!unpack_shipment(shipment, shipment.afresh ? tail() : fetched()))
+    fail_by_difference(context_.run->nodes[from].name);
   log_.splice(module_);
-  if (!shipment.checkpoints.empty() &&
-      shipment.checkpoints.back()->tick + kMostRecomputed > context_.progress.saved)
-    given_checkpoint_at_ = context_.now;
   confirmation_.expect(shipment.confirmed);
 }
 
@@ -381,7 +473,7 @@ msg::CopyReport Copy::report(std::size_t most_blocks) const {
   msg::CopyReport report{{.module = module_,
                           .computed = computation_ ? computation_->tick() : -1,
                           .live = computation_ && computation_->live() &&
-                                  tail().end() + kLongestReach >= context_.progress.saved,
+                                  newest().end() + kLongestReach >= context_.progress.saved,
                           .waiting_for = computation_ ? computation_->waiting_for() : kNoFeed,
                           .base = has_base ? tail().base() : kMaxTick,
                           .durable = log_.durable(module_),
@@ -392,13 +484,16 @@ msg::CopyReport Copy::report(std::size_t most_blocks) const {
                           .tick_cost = computation_ ? computation_->tick_cost() : 0,
                           .unread = log_.awaits_unread(),
                           .tick_events = computation_ ? computation_->tick_events() : 0,
-                          .follows = computation_ && computation_->follows()}};
+                          .follows = computation_ && computation_->follows(),
+                          .head_start = head_start_.is_on() ? newest().start() : kMaxTick,
+                          .ticks_on_time = computation_ ? computation_->ticks_on_time() : 0}};
   if (log_.error().empty() && !confirmation_.wrong() && files_lacking() == 0) {
     // Two other disks may save a block before this one has it, and its digest is still to be compared.
     const bool has_others =
         computation_ && std::ranges::any_of(context_.placement.extras(module_), &Holder::is_guest);
-    report.blocks = summarize_unsaved(context_, tail(), has_others ? tail().reach() : report.status.durable,
-                                      confirmation_.rhythm(), most_blocks);
+    report.blocks =
+        summarize_unsaved(context_, newest(), has_others ? newest().reach() : report.status.durable,
+                          confirmation_.rhythm(), most_blocks);
   }
   return report;
 }

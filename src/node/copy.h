@@ -33,6 +33,12 @@ class Copy {
   }
   void poll(Tick paced_limit, bool memory_is_short = false);
 
+  // States come over a wire in turns, so that each is fresh when it is here. See state_turns.h.
+  NodeId source() const { return fetcher_.source(); }
+  bool awaits_turn() const;
+  void take_turn() { arrival_->note(Arrival::Step::kAsked); }
+  std::size_t state_bytes_due() const;
+
   HolderRole role() const { return context_.placement.role(module_, context_.self); }
   bool held() const { return role() != HolderRole::kNone; }
   Visit visit() const;
@@ -41,6 +47,8 @@ class Copy {
   }
   // Saving usually waits for its blocks.
   bool is_awaited() const;
+  // Up to here its report has news for the leader.
+  Tick reported_until() const { return head_start_.is_on() ? newest().reach() : log_.durable(module_); }
   // It is no longer a holder, and has nothing that anyone could need.
   bool spent() const;
   bool settled() const;
@@ -53,11 +61,11 @@ class Copy {
   void doubt_all();
   // Half a chunk has come since the one that it has yet to write.
   bool disk_lags() const;
-  std::size_t bytes() const { return tail().bytes(); }
+  std::size_t bytes() const { return tail().bytes() + (head_start_.is_on() ? newest().bytes() : 0); }
   // Of those, the share of the two chunks that a copy which computes has in a sound run.
   std::size_t usual_bytes() const {
     constexpr Tick kUsual = 2 * kChunkTicks;
-    return computation_ ? bytes() * kUsual / std::max(kUsual, tail().end() - tail().start()) : 0;
+    return computation_ ? bytes() * kUsual / std::max(kUsual, newest().end() - newest().start()) : 0;
   }
   bool has_pages() const { return tail().has_pages(); }
   void doubt_pages() { pages_.doubt_all(); }
@@ -76,15 +84,23 @@ class Copy {
 
  private:
   Tail& tail() const { return log_.tail(module_); }
+  // The tail that it computes on, and that which it fetches for.
+  const Tail& newest() const { return head_start_.tail(); }
+  Tail& fetched() { return needs_no_past() ? head_start_.tail() : tail(); }
   bool has_tick(Tick tick) const { return tick >= tail().start() && tick < tail().reach(); }
   bool keeps_record() const { return held() && visit() == Visit::kNone; }
   bool is_third_disk() const { return stands_in() && visit() == Visit::kStores; }
   // A guest computes in its place.
   bool is_lodged() const;
+  // It is to compute a copy that another node still does.
+  bool moves_in() const;
+  bool lacks_fresh_state() const;
+  bool saving_goes_on() const;
   bool is_lean() const;
+  bool needs_no_past() const;
   bool starts_too_late() const;
   bool all_archived() const;
-  bool may_grow() const;
+  bool may_grow(const Tail& growing) const;
   // Until its base is whole, it counts the pages of the checkpoint that is to be.
   std::uint32_t files_lacking() const;
   CopyFacts::Tail tail_state() const;
@@ -93,8 +109,13 @@ class Copy {
   bool awaits_home() const;
   bool old_chunks_wait() const;
   CopyFacts facts() const;
+  Computation::Conditions conditions() const;
 
   void start_or_stop_runner();
+  void replace_tail(Tail next);
+  void end_head_start();
+  void watch_arrival(bool is_on_time);
+  void fail_by_difference(const std::string& other);
   void watch_pace(Tick paced_limit);
   std::optional<Tick> worth_skipping() const;
   void prune();
@@ -113,6 +134,7 @@ class Copy {
   Shipper shipper_;
   StateAssembly pieces_;
   LeadHandover handover_{context_, module_};
+  HeadStart head_start_{context_, log_, module_};
   std::optional<Computation> computation_;
   Confirmation confirmation_{context_, log_, module_};
   TailFetcher fetcher_{context_, module_};
@@ -124,6 +146,7 @@ class Copy {
   // At the last poll.
   bool memory_is_short_ = false;
   bool was_guest_ = false;
+  bool moved_in_ = false;
   bool snapshots_piled_up_ = false;
   std::optional<Tick> released_at_;  // the saved mark when it ceased to be a holder
   bool late_ = false;

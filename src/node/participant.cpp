@@ -5,6 +5,7 @@
 
 #include "base/overloaded.h"
 #include "control/repair/lodging.h"
+#include "node/state_turns.h"
 #include "store/inherited_blocks.h"
 #include "store/layout.h"
 #include "store/node_files.h"
@@ -94,7 +95,10 @@ void Participant::from_node(NodeId from, Message& message) {
                  [&](const msg::StatePiece& piece) { to_tail(piece.module, piece); },
                  [&](const msg::Invite& invite) { reporter_.invited(from, invite); },
                  [&](const msg::Fetch& fetch) { to_copy(fetch.module, fetch); },
-                 [&](msg::Shipment& shipment) { to_tail(shipment.module, shipment); },
+                 [&](msg::Shipment& shipment) {
+                   shipment.blocks.empty() ? to_copy(shipment.module, shipment)
+                                           : to_tail(shipment.module, shipment);
+                 },
                  [&](msg::Items& items) {
                    if (mender_.receive(from, items)) return;
                    items.stream == kLogStream ? member_.receive(from, items) : to_copy(items.stream, items);
@@ -283,6 +287,7 @@ bool Participant::keep_tails_in_budget() {
 
 void Participant::poll_copies(Tick limit, bool memory_is_short) {
   for (auto& [module, copy] : copies_) copy.poll(limit, memory_is_short);
+  if (give_turns(copies_)) context_.wake_at(context_.now + 1);
   for (auto copy = copies_.begin(); copy != copies_.end();) {
     if (!copy->second.spent()) {
       ++copy;
@@ -303,8 +308,8 @@ void Participant::poll_copies(Tick limit, bool memory_is_short) {
 Tick Participant::synced() const {
   Tick least = kMaxTick;
   for (const auto& [module, copy] : copies_) {
-    const Tick durable = log_.durable(module);
-    if (copy.is_awaited() && durable >= context_.progress.saved) least = std::min(least, durable);
+    const Tick until = copy.reported_until();
+    if (copy.is_awaited() && until >= context_.progress.saved) least = std::min(least, until);
   }
   if (context_.run->options.lockstep) least = std::min(least, context_.progress.savable());
   return least;

@@ -27,6 +27,9 @@ struct CopyFacts {
   bool lean = false;    // it is called to compute, and saving does not wait for it
   bool parts = false;   // it counts for no further tick
   bool lodged = false;  // a guest computes in its place, and the module does not learn
+  // It is lean, and needs only a state. `tail` is then that of its head start.
+  bool head_start = false;
+  bool awaits_turn = false;  // it is moving here, and other modules' states are on the wire
 };
 
 enum class CopyState : std::uint8_t {
@@ -67,7 +70,7 @@ enum class FetchAction : std::uint8_t { kNone, kWholeTail, kNextBlocks, kNextBlo
 constexpr FetchAction next_fetch(const CopyFacts& copy) {
   const CopyState state = state_of(copy);
   if (copy.parts) return FetchAction::kNone;
-  if (state == CopyState::kStranded) return FetchAction::kWholeTail;
+  if (state == CopyState::kStranded) return copy.awaits_turn ? FetchAction::kNone : FetchAction::kWholeTail;
   // A tail is pruned only once it is confirmed, and after a restart only a shipment may be able to do that.
   if (!takes_shipments(state) || (copy.full && !copy.unconfirmed)) return FetchAction::kNone;
   return state == CopyState::kLate ? FetchAction::kNextBlocksIfAhead : FetchAction::kNextBlocks;
@@ -78,7 +81,7 @@ enum class WantedCheckpoints : std::uint8_t { kNone, kAnyNewer, kTwoInAChunk, kO
 // A checkpoint is as large as many blocks, and saving waits for the blocks behind it. A copy that trails by
 // little makes its own, and a holder on its way out needs only enough of them to prune.
 constexpr WantedCheckpoints checkpoints_wanted(const CopyFacts& copy) {
-  if (copy.blocks_first) return WantedCheckpoints::kNone;
+  if (copy.blocks_first || copy.awaits_turn) return WantedCheckpoints::kNone;
   if (copy.runner != CopyFacts::Runner::kNone)
     return copy.far_behind ? WantedCheckpoints::kAnyNewer : WantedCheckpoints::kNone;
   // Moves and late twins have many made.

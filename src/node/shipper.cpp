@@ -30,7 +30,10 @@ bool outgrows_trickle(const Tail& tail) {
 }
 
 // A checkpoint counts only once the saved mark is kLongestReach past it, so a newer one would gain nothing.
-bool is_fresh(const Tail& tail) { return tail.checkpoints().back()->tick + kLongestReach >= tail.end(); }
+// But a head start is on time the sooner, the less it has to compute.
+bool is_fresh(const Tail& tail, const msg::Fetch& fetch) {
+  return tail.checkpoints().back()->tick + (fetch.state_only ? 2 * kBlockTicks : kLongestReach) >= tail.end();
+}
 
 }  // namespace
 
@@ -52,7 +55,8 @@ void Shipper::receive(NodeId from, const msg::Fetch& fetch) {
 bool Shipper::await_fresh_checkpoint(NodeId to, const Tail& tail) {
   constexpr Nanos kTimeToMakeOne = 6 * kBlockTicks * kTickLength;
   Asker& asker = askers_[to];
-  if (is_fresh(tail) || !asker.waiting || asker.transfer || context_.now - kCrossingTime < asker.fresh_by)
+  if (is_fresh(tail, asker.fetch) || !asker.waiting || asker.transfer ||
+      context_.now - kCrossingTime < asker.fresh_by)
     return false;
   asker.fresh_by = context_.now + kTimeToMakeOne;
   return true;
@@ -92,7 +96,7 @@ void Shipper::answer(NodeId to, Asker& asker, const Tail& tail, Tick confirmed) 
   if (fetch.in_reserve && outgrows_trickle(tail)) return;
   const bool afresh = fetch.from < tail.start();
   if (afresh && !starts_early_enough(tail, context_.run->options.first_tick, saved)) return;
-  if (afresh && fetch.lean && !is_fresh(tail) && !context_.reached(asker.fresh_by)) return;
+  if (afresh && fetch.lean && !is_fresh(tail, fetch) && !context_.reached(asker.fresh_by)) return;
   // An asker that computes renews its fetch with each block. Sending the same blocks behind each other would
   // fill the wire, so they wait until it is free.
   const bool repeats =
@@ -133,7 +137,7 @@ void Shipper::send_piece(NodeId to, Asker& asker, const Tail& tail) {
   Transfer& transfer = *asker.transfer;
   msg::StatePiece piece = piece_of(*transfer.checkpoint, transfer.offset);
   transfer.offset += piece.bytes.size();
-  context_.send(to, std::move(piece), asker.channel());
+  context_.send(to, packed(std::move(piece)), asker.channel());
   context_.wake_at(context_.now + 1);
   if (transfer.offset < bytes_in_pieces(*transfer.checkpoint)) return;
   send(to, asker, std::move(transfer.shipment), tail);
@@ -145,7 +149,7 @@ void Shipper::send(NodeId to, Asker& asker, msg::Shipment shipment, const Tail& 
     asker.sent_checkpoint = shipment.checkpoints.back()->tick;
     asker.sent_at = context_.now;
   }
-  asker.sent_until = std::min(shipment.blocks.back()->to(), tail.end());
+  asker.sent_until = shipment.blocks.empty() ? 0 : std::min(shipment.blocks.back()->to(), tail.end());
   asker.sent_blocks_at = context_.now;
   if (std::ranges::any_of(shipment.blocks, is_spilled)) return send_from_disk(to, asker, std::move(shipment));
   if (bytes_in(shipment) <=

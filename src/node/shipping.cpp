@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/errors.h"
+#include "node/float_packing.h"
 #include "protocol/run_context.h"
 
 namespace myelin {
@@ -20,6 +22,12 @@ bool starts_early_enough(const Tail& tail, Tick first_tick, Tick saved) {
 std::optional<msg::Shipment> pack_shipment(const Tail& tail, const msg::Fetch& fetch, Tick saved,
                                            Tick confirmed, std::size_t full) {
   msg::Shipment shipment{.module = fetch.module, .afresh = fetch.from < tail.start(), .saved = saved};
+  if (shipment.afresh && fetch.state_only) {
+    shipment.checkpoints = {tail.checkpoints().back()};
+    return shipment;
+  }
+  // Only a head start may begin elsewhere.
+  if (shipment.afresh && tail.start() % kChunkTicks != 0) return std::nullopt;
   const bool lean = shipment.afresh && fetch.lean;
   Tick tick =
       lean ? round_down(tail.checkpoints().back()->tick, kChunkTicks) : std::max(fetch.from, tail.start());
@@ -76,6 +84,13 @@ msg::StatePiece piece_of(const Checkpoint& checkpoint, std::size_t offset) {
           static_cast<std::uint32_t>(offset), Bytes(bytes.begin(), bytes.end())};
 }
 
+msg::StatePiece packed(msg::StatePiece piece) {
+  Bytes bytes = pack_floats(piece.bytes);
+  piece.packed = bytes.size() < piece.bytes.size();
+  if (piece.packed) piece.bytes = std::move(bytes);
+  return piece;
+}
+
 std::size_t next_piece(const Checkpoint& checkpoint, std::size_t received) {
   return std::min(received / kPieceBytes * kPieceBytes, bytes_in_pieces(checkpoint) - kPieceBytes);
 }
@@ -92,9 +107,19 @@ std::optional<msg::StatePiece> StateAssembly::add(NodeId from, const msg::StateP
   msg::StatePiece receipt{piece.module, piece.tick, piece.size};
   if (piece.tick != tick || piece.size != size) return receipt;
   if (piece.offset < state.size()) return std::nullopt;
-  if (piece.offset == state.size()) append(state, piece.bytes);
+  if (piece.offset == state.size()) {
+    const Bytes plain = piece.packed ? unpack_floats(piece.bytes) : piece.bytes;
+    MYELIN_WELL_FORMED(state.size() + plain.size() <= size);
+    append(state, plain);
+  }
   receipt.offset = static_cast<std::uint32_t>(state.size());
   return receipt;
+}
+
+std::optional<std::size_t> StateAssembly::lacking(NodeId from) const {
+  const auto begun = begun_.find(from);
+  if (begun == begun_.end()) return std::nullopt;
+  return begun->second.size - begun->second.state.size();
 }
 
 bool StateAssembly::complete(NodeId from, msg::Shipment& shipment) {

@@ -29,6 +29,8 @@ bool ends_with_large_checkpoint(const msg::Shipment& shipment, std::size_t full 
 CheckpointPtr split_off_state(msg::Shipment& shipment);
 std::size_t bytes_in_pieces(const Checkpoint& checkpoint);
 msg::StatePiece piece_of(const Checkpoint& checkpoint, std::size_t offset);
+// For the wire.
+msg::StatePiece packed(msg::StatePiece piece);
 
 // Where to go on for an asker that has so many bytes. The last piece is sent in any case.
 std::size_t next_piece(const Checkpoint& checkpoint, std::size_t received);
@@ -40,6 +42,8 @@ class StateAssembly {
  public:
   // Returns the receipt, unless it had that piece already.
   std::optional<msg::StatePiece> add(NodeId from, const msg::StatePiece& piece);
+  // The bytes that are still to come of the state which that node has begun to send.
+  std::optional<std::size_t> lacking(NodeId from) const;
   // Gives the shipment the state that it lacks, if any. False if a piece was lost.
   bool complete(NodeId from, msg::Shipment& shipment);
 

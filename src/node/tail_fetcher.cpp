@@ -73,7 +73,7 @@ void TailFetcher::poll(const Tail& tail, const CopyFacts& copy) {
                            copy.skips_past.value_or(
                                checkpoints_after(context_.run->options, tail, checkpoints_wanted(copy))),
                            action == FetchAction::kNextBlocksIfAhead, whole ? 0 : tail.reach(),
-                           copy.in_reserve, skips_, copy.lean},
+                           copy.in_reserve, skips_, copy.lean, copy.head_start},
                 Channel::kBulk);
 }
 

@@ -15,6 +15,7 @@ class TailFetcher {
   TailFetcher(RunContext& context, ModuleId module) : context_(context), module_(module) {}
 
   void fetch_from(NodeId source);
+  NodeId source() const { return source_; }
   bool has_source() const { return source_ != kNoNode; }
   void poll(const Tail& tail, const CopyFacts& copy);
 

@@ -126,7 +126,8 @@ void check(const Blueprint& run, const msg::Fetch& fetch) {
 }
 
 void check(const Blueprint& run, const msg::Shipment& shipment) {
-  MYELIN_WELL_FORMED(is_module(run, shipment.module) && is_tick(shipment.saved) && !shipment.blocks.empty());
+  MYELIN_WELL_FORMED(is_module(run, shipment.module) && is_tick(shipment.saved));
+  MYELIN_WELL_FORMED(!shipment.blocks.empty() || (shipment.afresh && shipment.checkpoints.size() == 1));
   MYELIN_WELL_FORMED(is_tick(shipment.confirmed.tick));
   for (const BlockPtr& block : shipment.blocks) {
     check_logged(run, block);
@@ -138,7 +139,7 @@ void check(const Blueprint& run, const msg::Shipment& shipment) {
     MYELIN_WELL_FORMED(checkpoint->module == shipment.module);
   }
   MYELIN_WELL_FORMED(!shipment.pieced || !shipment.checkpoints.empty());
-  if (!shipment.afresh) return;
+  if (!shipment.afresh || shipment.blocks.empty()) return;
   const Tick start = shipment.blocks.front()->from;
   MYELIN_WELL_FORMED(start % kChunkTicks == 0 && !shipment.checkpoints.empty());
   MYELIN_WELL_FORMED(shipment.checkpoints.front()->tick >= start);
@@ -168,7 +169,8 @@ void check(const Blueprint& run, const msg::CopyReport& copy) {
   MYELIN_WELL_FORMED(is_module(run, status.module) && (status.computed == -1 || is_tick(status.computed)));
   MYELIN_WELL_FORMED(is_time(status.tick_cost));
   MYELIN_WELL_FORMED(status.waiting_for == kNoFeed || status.waiting_for < run.feeds.size());
-  for (const Tick tick : {status.base, status.durable, status.gap_from, status.gap_to, status.held})
+  for (const Tick tick :
+       {status.base, status.durable, status.gap_from, status.gap_to, status.held, status.head_start})
     MYELIN_WELL_FORMED(is_tick(tick));
   for (const BlockSummary& block : copy.blocks) {
     check_block(run, block);

@@ -94,7 +94,10 @@ Nanos Runner::poll(Tick paced_limit, std::uint32_t turn, Nanos now) {
   if (busy_ || !stepper_) return kNever;
   if (!std::exchange(built_, true)) {
     build();
-  } else if (!pages_.empty() && !view_.over()) {
+    return kNever;
+  }
+  if (orders_.output) orders_.output->built = true;
+  if (!pages_.empty() && !view_.over()) {
     absorb_page();
   } else if (orders_.checkpoint && orders_.logged_end >= 0 && !view_.over() && !awaits_fresh_checkpoint()) {
     load();
@@ -214,7 +217,8 @@ Nanos Runner::steer(Tick paced_limit, std::uint32_t turn, Nanos now) {
   set(pipeline.limit, active && turn != Precedence::kSkips ? std::min(limit, orders_.pages_room_until) : 0);
   set(pipeline.turn, turn);
   if (orders_.output->follows != (turn > 0)) orders_.output->follows = turn > 0;
-  set(pipeline.needed_from, turn > 0 ? kMaxTick : has_twin() ? orders_.logged_end : 0);
+  const Tick new_from = std::max(orders_.logged_end, orders_.moves_in ? paced_limit - kBlockTicks / 4 : 0);
+  set(pipeline.needed_from, turn > 0 ? kMaxTick : has_twin() ? new_from : 0);
   set(pipeline.stepped, active ? view_.stepped : 0);
   if (std::exchange(orders_.wants_checkpoint, false)) pipeline.wants_checkpoint = true;
   if (std::exchange(orders_.wants_midway, false)) pipeline.wants_midway = true;

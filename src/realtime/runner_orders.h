@@ -17,6 +17,7 @@ struct RunnerOutput {
   std::atomic<Nanos> tick_cost = 0;            // of all its threads, of late
   std::atomic<std::uint64_t> tick_events = 0;  // in the same ticks
   std::atomic<bool> follows = false;
+  std::atomic<bool> built = false;
 
   // Used on the node's thread only.
   void report_failure(const std::string& failure, Tick in_tick) {
@@ -47,6 +48,7 @@ struct RunnerOrders {
   Tick pages_room_until = kMaxTick;  // this holds back logged ticks too
   bool wants_checkpoint = false;     // within two blocks
   bool wants_midway = false;         // a checkpoint at once, within the open block
+  bool moves_in = false;             // another node still computes it, so it catches up in spare time
 };
 
 }  // namespace myelin

@@ -34,6 +34,13 @@ Tail Tail::at_first_tick(ModuleId module, Tick first_tick) {
   return {first_tick, std::make_shared<Checkpoint>(Checkpoint{.module = module, .tick = first_tick})};
 }
 
+Tail Tail::within_chunk(CheckpointPtr base) {
+  const Tick start = base->tick;
+  Tail tail(round_down(start, kChunkTicks), std::move(base));
+  tail.start_ = start;
+  return tail;
+}
+
 std::size_t Tail::bytes() const {
   std::size_t bytes = bytes_;
   for (const CheckpointPtr& checkpoint : checkpoints_) bytes += checkpoint->state.size();

@@ -24,6 +24,8 @@ class Tail {
   // `base` is at or after `start`.
   Tail(Tick start, CheckpointPtr base);
   static Tail at_first_tick(ModuleId module, Tick first_tick);
+  // One that starts with its base, as no tail of a module log may. See node/head_start.h.
+  static Tail within_chunk(CheckpointPtr base);
 
   Tick start() const { return start_; }
   Tick end() const { return start_ + static_cast<Tick>(blocks_.size()) * kBlockTicks; }

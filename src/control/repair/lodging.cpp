@@ -14,6 +14,13 @@ void put(std::vector<Holder>& holders, const Holder& guest) {
   (own != holders.end() ? *own : holders.emplace_back()) = guest;
 }
 
+Tick longest_reach_from(const Blueprint& run, ModuleId module) {
+  Tick longest = 0;
+  for (const LinkId link : run.wiring.modules[module].outgoing)
+    longest = std::max(longest, run.feeds[link].reach);
+  return longest;
+}
+
 }  // namespace
 
 bool can_lodge(const RunContext& context, ModuleId module, std::size_t slot) {
@@ -86,6 +93,19 @@ Tick kept_until(const RunContext& context, const FailureDetector& detector, Modu
   return kept;
 }
 
+bool head_start_serves(const RunContext& context, const FailureDetector& detector, const CopyStatus& status,
+                       NodeId guest, NodeId asker) {
+  if (status.head_start == kMaxTick || !status.live) return false;
+  const CopyStatus* own = detector.status(status.module, asker);
+  if (own != nullptr && own->held > context.run->options.first_tick)
+    return own->base <= context.progress.saved && own->held >= status.head_start;
+  // The next guest needs only a state.
+  const std::vector<Holder>& holders = context.placement.holders[status.module];
+  const std::size_t slot = computer(holders, 0) == guest ? 0 : 1;
+  const Holder* next = find_guest(holders, slot, Visit::kCalled);
+  return computer(holders, slot) == guest && next != nullptr && next->node == asker;
+}
+
 GuestReview::GuestReview(const RunContext& context, const FailureDetector& detector, ModuleId module,
                          std::span<const NodeId> others)
     : context_(context), detector_(detector), module_(module) {
@@ -96,8 +116,10 @@ GuestReview::GuestReview(const RunContext& context, const FailureDetector& detec
   }
   for (const std::size_t slot : {0, 1}) review(slot);
   const bool keepers_store = stores_in_time(others[0]) && stores_in_time(others[1]);
+  const bool lacks_third_disk = awaits_head_start();
   for (Holder& guest : guests_) {
-    const bool is_needed = !keepers_store || guest.node == third_disk(context, module);
+    const bool is_needed = !keepers_store || guest.node == third_disk(context, module) ||
+                           (lacks_third_disk && stores_in_time(guest.node));
     // Saves and placements are decided one at a time, so it has vouched for no later tick.
     if (guest.visit == Visit::kStores && (!is_needed || !detector.trouble(guest.node).empty()))
       guest = {.node = guest.node, .visit = Visit::kParts, .parted_at = context.progress.saved};
@@ -133,14 +155,38 @@ void GuestReview::review(std::size_t slot) {
   has_copy_[slot] = called != nullptr && (!keeper.computes || is_level(called->node, keeper.node));
 }
 
-// It could go on alone: it counts for saving, and is well ahead of the clock or no later than the other.
+// It could go on alone: it has all the spikes that receivers may still need, and keeps time.
 bool GuestReview::is_level(NodeId next, NodeId present) const {
   const CopyStatus* status = detector_.status(module_, next);
-  if (status == nullptr || !status->live || status->base > context_.progress.saved ||
-      status->lists_lacking > 0 || detector_.overdue(next))
+  if (status == nullptr || !status->live || status->lists_lacking > 0 || detector_.overdue(next))
     return false;
+  const Tick from = status->head_start == kMaxTick
+                        ? status->base
+                        : status->head_start + longest_reach_from(*context_.run, module_);
+  return from <= context_.progress.saved && has_stayed_level(*status, next, present);
+}
+
+// One that only just keeps up has lucky moments, and until it has shown more, a third copy does no harm. But
+// in a late run, or for a node that must go, it is enough to be no later than the other.
+bool GuestReview::has_stayed_level(const CopyStatus& status, NodeId next, NodeId present) const {
+  constexpr Tick kProof = 3 * kBlockTicks;
   const Tick early = -context_.run->options.lead / kTickLength / 2;
-  return detector_.lag(module_, next) <= std::max(detector_.lag(module_, present).value_or(kMaxTick), early);
+  const Tick present_lag = detector_.lag(module_, present).value_or(kMaxTick);
+  const bool must_hurry = present_lag > kBlockTicks || context_.progress.lateness_us > 0 ||
+                          context_.progress.is_draining(present);
+  return detector_.lag(module_, next) <= std::max(present_lag, early) &&
+         (must_hurry || status.ticks_on_time >= kProof);
+}
+
+// The guests that compute have only head starts, which count for no saved tick.
+bool GuestReview::awaits_head_start() const {
+  bool any = false;
+  for (const Holder& guest : guests_) {
+    const CopyStatus* status = guest.computes ? detector_.status(module_, guest.node) : nullptr;
+    if (status != nullptr && stores_in_time(guest.node)) return false;
+    any |= status != nullptr && status->head_start != kMaxTick;
+  }
+  return any;
 }
 
 bool GuestReview::stores_in_time(NodeId keeper) const {

@@ -23,6 +23,10 @@ entry::Place call_third_disks(const RunContext& context, const FailureDetector& 
 // Both keepers have every chunk before this tick, and no one failure takes them both.
 Tick kept_until(const RunContext& context, const FailureDetector& detector, ModuleId module);
 
+// Whether `guest`, which has that status, has a head start that can give `asker` what it lacks.
+bool head_start_serves(const RunContext& context, const FailureDetector& detector, const CopyStatus& status,
+                       NodeId guest, NodeId asker);
+
 // The next step of each of a module's guests: it takes a copy over, hands it on, parts, or goes.
 class GuestReview {
  public:
@@ -38,6 +42,8 @@ class GuestReview {
   Holder* find(std::size_t slot, Visit visit);
   void review(std::size_t slot);
   bool is_level(NodeId next, NodeId present) const;
+  bool has_stayed_level(const CopyStatus& status, NodeId next, NodeId present) const;
+  bool awaits_head_start() const;
   bool stores_in_time(NodeId keeper) const;
   bool has_ticks_before(NodeId node, Tick tick) const;
   bool may_go(const Holder& guest, std::span<const Holder> holders) const;

@@ -386,7 +386,8 @@ NodeId best_source(const RunContext& context, const FailureDetector& detector, M
   for (const Holder& holder : context.placement.holders[module]) {
     const CopyStatus* status = detector.status(module, holder.node);
     if (holder.node == node || status == nullptr) continue;
-    const bool current = detector.has_saved_state(module, holder.node);
+    const bool current = detector.has_saved_state(module, holder.node) ||
+                         head_start_serves(context, detector, *status, holder.node, node);
     const std::tuple merit(!detector.link_broken(node, holder.node), current, !detector.overdue(holder.node),
                            current && holder.node == leaving && !detector.suspected(leaving),
                            current && status->live && !status->follows, detector.healthy(holder.node),

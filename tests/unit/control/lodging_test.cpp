@@ -85,6 +85,32 @@ TEST_F(LodgingTest, TheKeeperComputesUntilItsGuestCouldGoOnAlone) {
   EXPECT_EQ(context.placement.computer(kLeg, 0), 3);
 }
 
+TEST_F(LodgingTest, AHeadStartTakesOverOnceItHasTheSpikesUnderWayAndTheLastGuestStoresUntilItCounts) {
+  move_to(3);
+  lodge(holders(), 0, 0);
+  CopyStatus& next = copies[0][kLeg] = {.module = kLeg, .live = true, .head_start = kLodgedAt + 1};
+  EXPECT_EQ(repaired(), "1, 2*, 3* relieved, 0* called");
+  next.head_start = kLodgedAt - kLongestReach;
+  EXPECT_EQ(repaired(), "1, 2*, 3 stores, 0* called");
+  EXPECT_EQ(repaired(kSecond), "1, 2*, 3 stores, 0* called");
+  catch_up(0);
+  EXPECT_EQ(repaired(), "1, 2*, 0* called");
+}
+
+TEST_F(LodgingTest, AHeadStartIsASourceOnlyOfWhatItHas) {
+  lodge(holders(), 0, 3);
+  const Tick start = kLodgedAt - kLongestReach;
+  const CopyStatus& guest = copies[3][kLeg] = {.module = kLeg, .live = true, .head_start = start};
+  EXPECT_EQ(repaired(), "1, 2*, 3* called");
+  EXPECT_TRUE(head_start_serves(context, detector, guest, 3, 1));
+  EXPECT_FALSE(head_start_serves(context, detector, guest, 3, 0)) << "a substitute needs a whole tail";
+  lodge(holders(), 0, 0);
+  EXPECT_TRUE(head_start_serves(context, detector, guest, 3, 0));
+  copies[1][kLeg].held = start - kBlockTicks;
+  repaired();
+  EXPECT_FALSE(head_start_serves(context, detector, guest, 3, 1));
+}
+
 TEST_F(LodgingTest, AGuestHandsOnToAnotherAndThatBackToTheKeeper) {
   move_to(3);
   lodge(holders(), 0, 0);

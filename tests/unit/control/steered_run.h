@@ -54,7 +54,8 @@ class SteeredRun : public ::testing::Test, protected LoneNode {
                                 .durable = due - machine.disk_lag,
                                 .held = due,
                                 .tick_cost = cost,
-                                .tick_events = static_cast<std::uint64_t>(1e6 * work[module])}});
+                                .tick_events = static_cast<std::uint64_t>(1e6 * work[module]),
+                                .ticks_on_time = machine.computed}});
       machine.stages.round_trip.add(machine.round_trip);
     }
     report.usage.stages = machine.stages;
