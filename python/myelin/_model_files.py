@@ -16,6 +16,7 @@ from numpy.lib.format import write_array_header_1_0
 
 from . import _core
 from ._core import InputError
+from ._matrices import Matrix
 from ._neuron_values import SpikeTicks, Values
 from .rules import Synapses
 
@@ -38,7 +39,7 @@ class Table(dict[str, Any]):
         names = "".join(
             f' "{self[key]}"' if key == "name" else f' {key} "{self[key]}"'
             for key in ("name", "from", "to", "of")
-            if key in self
+            if isinstance(self.get(key), str)
         )
         source = linecache.getline(self._file, self._line).strip()
         return InputError(f"{self._file}:{self._line}: {self.kind}{names}: {cause}\n    {source}".rstrip())
@@ -140,9 +141,13 @@ class ModelFiles:
             if isinstance(value.get("file"), str):
                 self._read.add((self._file.parent / value["file"]).resolve())
             return {key: self._written(each) for key, each in value.items()}
+        if isinstance(value, list) and len(value) == 2:  # a distribution's
+            return [self._written(each) for each in value]
         if not isinstance(value, Values):
             return value
-        if not self._in_binary:
+        if not self._in_binary and not (
+            isinstance(value, Matrix) and value.numbers.size > _MOST_NUMBERS_IN_TEXT
+        ):
             return value.as_text()
         start, self._numbers = self._numbers, self._numbers + len(value.numbers)
         self._arrays.append(value)

@@ -1,4 +1,4 @@
-"""Distributions and connection rules, as the model file has them."""
+"""Distributions and connection rules, as the model file has them. A connectome takes matrices in them."""
 
 import os
 from dataclasses import dataclass
@@ -36,18 +36,20 @@ class Synapses:
 Rule = str | dict[str, Any] | Synapses
 
 
-def uniform(low: float, high: float) -> Distribution:
+def uniform(low: ArrayLike, high: ArrayLike) -> Distribution:
     """As a delay: the target's steps, with both ends included."""
     return {"uniform": [low, high]}
 
 
-def normal(mean: float, sd: float, *, min: float | None = None, max: float | None = None) -> Distribution:
+def normal(
+    mean: ArrayLike, sd: ArrayLike, *, min: float | None = None, max: float | None = None
+) -> Distribution:
     """Only a delay takes `min` and `max`, outside which it is drawn again."""
     bounds = {"min": min, "max": max}
     return {"normal": [mean, sd], **{name: bound for name, bound in bounds.items() if bound is not None}}
 
 
-def lognormal(mean: float, sd: float) -> Distribution:
+def lognormal(mean: ArrayLike, sd: ArrayLike) -> Distribution:
     """The mean and standard deviation of the value itself, not of its logarithm."""
     return {"lognormal": [mean, sd]}
 
@@ -60,19 +62,19 @@ def all_to_all() -> Rule:
     return "all_to_all"
 
 
-def probability(chance: float) -> Rule:
+def probability(chance: ArrayLike) -> Rule:
     return {"probability": chance}
 
 
-def fixed_indegree(count: int) -> Rule:
+def fixed_indegree(count: ArrayLike) -> Rule:
     return {"fixed_indegree": count}
 
 
-def fixed_outdegree(count: int) -> Rule:
+def fixed_outdegree(count: ArrayLike) -> Rule:
     return {"fixed_outdegree": count}
 
 
-def fixed_total(count: int) -> Rule:
+def fixed_total(count: ArrayLike) -> Rule:
     return {"fixed_total": count}
 
 

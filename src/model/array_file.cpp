@@ -23,7 +23,6 @@ auto naming_array_file(const Field& table, const auto& read) {
 
 ArrayFile::ArrayFile(const Field& table)
     : table_(table), file_(naming_array_file(table, [](const auto& path) { return NpyFile(path); })) {
-  table.allow_only({"file", "range"}, "key of an array file");
   const std::vector<std::size_t>& shape = file_.header().shape;
   const bool of_pairs = table.label() == "spike_ticks";
   if (of_pairs && shape.size() == 2 && shape[1] == 2) {
@@ -33,8 +32,26 @@ ArrayFile::ArrayFile(const Field& table)
                            of_pairs ? "an array with a neuron and a tick in each row" : "a flat array",
                            fmt::join(shape, ", ")));
   }
-  stop_ = file_.size() / columns_;
-  if (const auto range = table.find("range")) {
+  read_range();
+}
+
+ArrayFile::ArrayFile(const Field& table, std::size_t rows, std::size_t columns)
+    : table_(table), file_(naming_array_file(table, [](const auto& path) { return NpyFile(path); })) {
+  const std::vector<std::size_t>& shape = file_.header().shape;
+  if (shape.size() != 1) columns_ = columns;
+  const std::string wanted =
+      fmt::format("a matrix of {} rows, for from, and {} columns, for to", rows, columns);
+  if (shape.size() != 1 && shape != std::vector{rows, columns})
+    table.fail(
+        fmt::format("{} must be {}, not one of shape ({})", table.label(), wanted, fmt::join(shape, ", ")));
+  read_range();
+  if (size() != rows * columns) size_must_be(wanted);
+}
+
+void ArrayFile::read_range() {
+  table_.allow_only({"file", "range"}, "key of an array file");
+  stop_ = file_.size() / std::max<std::size_t>(columns_, 1);
+  if (const auto range = table_.find("range")) {
     const std::vector<Field> ends = range->items("[start, stop]", 2);
     start_ = ends[0].called("the start of range in this file").whole(0, stop_);
     stop_ = ends[1].called("the stop of range in this file").whole(start_, stop_);

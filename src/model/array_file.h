@@ -12,6 +12,8 @@ class ArrayFile {
  public:
   static bool is_named_by(const Field& field) { return field.is_table() && field.find("file"); }
   explicit ArrayFile(const Field& table);
+  // A matrix, which may also be stored flat, row by row.
+  ArrayFile(const Field& table, std::size_t rows, std::size_t columns);
 
   std::size_t size() const { return (stop_ - start_) * columns_; }
   // Fails with the wanted size, such as "3, one for each neuron".
@@ -20,6 +22,7 @@ class ArrayFile {
   void for_each(const std::function<void(std::size_t, const Field&)>& take) const;
 
  private:
+  void read_range();
   std::vector<double> read_rows(std::size_t first, std::size_t count) const;
 
   Field table_;

@@ -17,8 +17,10 @@ inline constexpr std::size_t kKeyParts = 16;
 // In the whole model, which must also fit the largest message.
 inline constexpr std::size_t kModules = 4096;
 inline constexpr std::size_t kPopulations = 65'536;
-inline constexpr std::size_t kProjections = 262'144;
+inline constexpr std::size_t kProjections = 4'194'304;
 inline constexpr std::size_t kGroupRanges = 4'194'304;  // a group counts once for each of its populations
+inline constexpr std::size_t kProjectedRanges = 4 * kGroupRanges;  // likewise, in all projections
+inline constexpr std::size_t kMatrixEntries = kModules * kModules;
 inline constexpr std::size_t kOwnCells = 256;
 inline constexpr std::size_t kOwnCellNodes = 1 << 20;       // a cell counts once for each of its populations
 inline constexpr std::size_t kOwnCellNodeVisits = 1 << 23;  // in reading them, which then takes seconds

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "model/pynn_signs.h"
+#include "model/read_connectome.h"
 #include "model/read_module.h"
 #include "model/read_plasticity.h"
 #include "model/read_times.h"
@@ -136,15 +137,14 @@ std::vector<Projection> read_projections(const Field& root, const std::vector<Se
                                          const std::filesystem::path& folder) {
   std::vector<Projection> projections;
   std::size_t rows_left = limits::kListedSynapses;
-  for (const Field& table : root.tables("projection")) {
+  std::size_t ranges = 0;
+  const auto add = [&](const Field& table, const Group& from, const Group& to) {
     if (projections.size() == limits::kProjections)
       table.fail(past_limit(limits::kProjections, "projections in a model"));
-    table.allow_only(
-        {"from", "to", "connect", "weight", "delay", "seed", "weight_seed", "plasticity", "receptor"},
-        "projection key");
-    Projection& projection = projections.emplace_back();
-    projection.from = groups.read(table.at("from"));
-    projection.to = groups.read_targets(table.at("to"));
+    if ((ranges += from.ranges.size() + to.ranges.size()) > limits::kProjectedRanges)
+      table.fail(
+          past_limit(limits::kProjectedRanges, "populations in all of a model's projections together"));
+    Projection& projection = projections.emplace_back(from, to);
     projection.receptors =
         read_receptors(table, table.find("receptor"), groups.modules()[projection.to.module], projection.to);
     projection.rule = read_rule(table.at("connect"));
@@ -165,7 +165,15 @@ std::vector<Projection> read_projections(const Field& root, const std::vector<Se
     }
     if (const auto plasticity = table.find("plasticity"))
       projection.plasticity = read_plasticity(*plasticity, projection, sensors, groups, own_rules);
+  };
+  for (const Field& table : root.tables("projection")) {
+    table.allow_only(
+        {"from", "to", "connect", "weight", "delay", "seed", "weight_seed", "plasticity", "receptor"},
+        "projection key");
+    const Group from = groups.read(table.at("from"));
+    add(table, from, groups.read_targets(table.at("to")));
   }
+  for (const Field& table : root.tables("connectome")) read_connectome(table, groups, add);
   return projections;
 }
 

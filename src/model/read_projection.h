@@ -1,4 +1,4 @@
-// The [[projection]] tables of a model file.
+// The [[projection]] and [[connectome]] tables of a model file.
 #pragma once
 
 #include "model/group_reader.h"

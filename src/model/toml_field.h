@@ -20,6 +20,7 @@ class Field {
   Field(const toml::node& node, std::string_view label) : node_(&node), label_(label) {}
 
   std::string_view label() const { return label_; }
+  const toml::node& node() const { return *node_; }
   Field called(std::string_view label) const { return {*node_, label}; }
   [[noreturn]] void fail(std::string_view cause) const;
   // For a line of a text, counting from 0.
