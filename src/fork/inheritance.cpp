@@ -40,7 +40,7 @@ class PastEnd {
   void take(const Entry& entry) {
     if (const auto* save = std::get_if<entry::Save>(&entry)) saved_ = save->from;
     if (const auto* seal = std::get_if<entry::Seal>(&entry)) {
-      sealed_.at(seal->sensor) = seal->to;
+      for (const std::uint32_t sensor : seal->sensors(sealed_.size())) sealed_[sensor] = seal->to;
       late_ += std::ssize(seal->late);
     }
   }

@@ -22,7 +22,7 @@ void InheritedLog::take(Entry entry) {
 }
 
 void InheritedLog::take_seal(entry::Seal seal) {
-  sealed_.at(seal.sensor) = seal.to;
+  for (const std::uint32_t sensor : seal.sensors(sealed_.size())) sealed_[sensor] = seal.to;
   seal.from = std::min(seal.from, at_);
   seal.to = std::min(seal.to, at_);
   seal.refused.clear();

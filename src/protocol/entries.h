@@ -5,6 +5,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/errors.h"
 #include "base/mostly_narrow.h"
 #include "base/whole_numbers.h"
 #include "platform/machine_times.h"
@@ -142,7 +143,22 @@ struct Seal {
   // For want of room. They are logged so that no copy which another member holds can act.
   std::vector<InterventionKey> refused;
   std::vector<SampleTrace> traces;  // of the late ones whose senders knew the time
-  MYELIN_FIELDS(sensor, from, to, accepted, late, refused, traces)
+  // Half-open ranges of further sensors, for which it stands too. It then has no samples.
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> silent;
+  MYELIN_FIELDS(sensor, from, to, accepted, late, refused, traces, silent)
+  static constexpr std::size_t kFixedFields = 7;
+
+  bool is_silent() const { return accepted.empty() && late.empty() && refused.empty(); }
+  // Throws DecodeError unless they are all below `count`.
+  std::vector<std::uint32_t> sensors(std::size_t count) const {
+    MYELIN_WELL_FORMED(sensor < count && (silent.empty() || is_silent()));
+    std::vector<std::uint32_t> all{sensor};
+    for (const auto& [first, last] : silent) {
+      MYELIN_WELL_FORMED(first > all.back() && first < last && last <= count);
+      for (std::uint32_t each = first; each < last; ++each) all.push_back(each);
+    }
+    return all;
+  }
 };
 
 // Ticks [from, to) of every module are synced on two machines, with equal digests.

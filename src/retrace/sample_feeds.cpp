@@ -14,13 +14,16 @@ SampleFeeds::SampleFeeds(const Setup& run, const std::vector<std::uint32_t>& sen
 
 void SampleFeeds::take(const Entry& entry) {
   const auto* seal = std::get_if<entry::Seal>(&entry);
-  if (seal == nullptr || !feeds_.contains(seal->sensor)) return;
-  SensorFeed& feed = feeds_[seal->sensor];
-  Raster sealed(seal->from);
-  run_.model.sensors[seal->sensor].takes_interventions() ? InterventionBook::feed(*seal, feed.waiting, sealed)
-                                                         : feed_samples(*seal, sealed);
-  MYELIN_WELL_FORMED(seal->from <= feed.ticks.to());
-  feed.ticks.extend(sealed);
+  if (seal == nullptr) return;
+  for (const std::uint32_t sensor : seal->sensors(run_.model.sensors.size())) {
+    if (!feeds_.contains(sensor)) continue;
+    SensorFeed& feed = feeds_[sensor];
+    Raster sealed(seal->from);
+    run_.model.sensors[sensor].takes_interventions() ? InterventionBook::feed(*seal, feed.waiting, sealed)
+                                                     : feed_samples(*seal, sealed);
+    MYELIN_WELL_FORMED(seal->from <= feed.ticks.to());
+    feed.ticks.extend(sealed);
+  }
 }
 
 bool SampleFeeds::reach(Tick tick) const {

@@ -165,8 +165,7 @@ void InputReader::read(Pass& pass) {
   if (const auto* save = std::get_if<entry::Save>(&*entry)) pass.saved = save->from;
   auto* seal = std::get_if<entry::Seal>(&*entry);
   if (seal == nullptr) return;
-  MYELIN_WELL_FORMED(seal->sensor < waiting_.size());
-  pass.sealed[seal->sensor] = seal->to;
+  for (const std::uint32_t sensor : seal->sensors(waiting_.size())) pass.sealed[sensor] = seal->to;
   pass.late += std::ssize(seal->late);
   pass.done = &pass != &passes_.front() && pass.late == progress().totals.inputs_late;
   const bool stamped = setup_->model.sensors[seal->sensor].takes_interventions();

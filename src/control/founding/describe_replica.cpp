@@ -27,8 +27,8 @@ void look_past_the_mark(const consensus::LogState& log, Progress progress, Repli
     if (const auto* save = std::get_if<entry::Save>(&entry)) {
       progress.saved = save->to;
     } else if (const auto* seal = std::get_if<entry::Seal>(&entry)) {
-      MYELIN_WELL_FORMED(seal->sensor < progress.sealed.size());
-      progress.sealed[seal->sensor] = seal->to;
+      for (const std::uint32_t sensor : seal->sensors(progress.sealed.size()))
+        progress.sealed[sensor] = seal->to;
     } else if (std::holds_alternative<entry::Prepare>(entry)) {
       progress.phase = Phase::kPreparing;
     }

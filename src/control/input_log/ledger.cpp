@@ -54,8 +54,9 @@ void check_snapshot(const Setup& setup, const Snapshot& snapshot) {
     MYELIN_WELL_FORMED(frame.from >= 0 && frame.from <= frame.to);
     MYELIN_WELL_FORMED(snapshot.backlogs.contains(sensor) ? frame.to < sealed[sensor]
                                                           : frame.to == sealed[sensor]);
-    MYELIN_WELL_FORMED(std::ssize(snapshot.outcomes[sensor]) ==
-                       std::min(sealed[sensor] - setup.options.first_tick, msg::kMaxTicksBehind));
+    MYELIN_WELL_FORMED(snapshot.outcomes[sensor].empty() ||
+                       std::ssize(snapshot.outcomes[sensor]) ==
+                           std::min(sealed[sensor] - setup.options.first_tick, msg::kMaxTicksBehind));
   }
   for (const auto& [sensor, backlog] : snapshot.backlogs)
     MYELIN_WELL_FORMED(sensor < sealed.size() && backlog.next >= 0 &&
@@ -180,8 +181,8 @@ void Ledger::take(const entry::Start& start) {
 
 std::optional<msg::Fingerprint> Ledger::outcome(std::uint32_t sensor, Tick tick) const {
   if (tick < setup_.options.first_tick) return std::nullopt;
-  if (tick >= progress_.sealed[sensor] - msg::kMaxTicksBehind) return outcomes_[sensor][slot(tick)];
-  return old_outcomes_[sensor].at(tick);
+  if (tick < progress_.sealed[sensor] - msg::kMaxTicksBehind) return old_outcomes_[sensor].at(tick);
+  return outcomes_[sensor].empty() ? kNoSample : outcomes_[sensor][slot(tick)];
 }
 
 bool Ledger::has_forgotten(std::uint32_t sensor, const InterventionKey& key) const {
@@ -190,9 +191,11 @@ bool Ledger::has_forgotten(std::uint32_t sensor, const InterventionKey& key) con
   return key.tick < oldest_known(sensor) && !interventions_[sensor].fate(key);
 }
 
-void Ledger::note_outcomes(const entry::Seal& seal) {
-  std::vector<msg::Fingerprint>& recent = outcomes_[seal.sensor];
-  OldOutcomes& old = old_outcomes_[seal.sensor];
+void Ledger::note_outcomes(std::uint32_t sensor, const entry::Seal& seal) {
+  std::vector<msg::Fingerprint>& recent = outcomes_[sensor];
+  if (recent.empty() && seal.is_silent()) return;
+  recent.resize(std::min(seal.to - setup_.options.first_tick, msg::kMaxTicksBehind));
+  OldOutcomes& old = old_outcomes_[sensor];
   for (Tick tick = seal.from; tick < seal.to; ++tick) {
     if (const msg::Fingerprint before = std::exchange(recent[slot(tick)], kNoSample); before != kNoSample)
       old.add(tick - msg::kMaxTicksBehind, before);
@@ -240,9 +243,10 @@ std::optional<LogIndex> Ledger::next_to_reread() const {
 
 void Ledger::reread(LogIndex index, const Entry& entry) {
   const auto* seal = std::get_if<entry::Seal>(&entry);
+  const auto sensors = seal != nullptr ? seal->sensors(samples_.size()) : std::vector<std::uint32_t>();
   for (auto& [sensor, backlog] : backlogs_) {
     if (backlog.next != index) continue;
-    if (seal != nullptr && seal->sensor == sensor) {
+    if (std::ranges::binary_search(sensors, sensor)) {
       if (!has_room(sensor)) continue;
       Raster& ticks = samples_[sensor].last_page();
       MYELIN_WELL_FORMED(seal->from == ticks.to());
@@ -254,22 +258,26 @@ void Ledger::reread(LogIndex index, const Entry& entry) {
     }
     ++backlog.next;
   }
-  if (seal != nullptr && samples_.at(seal->sensor).to() == progress_.sealed[seal->sensor])
-    backlogs_.erase(seal->sensor);
+  for (const std::uint32_t sensor : sensors) {
+    if (samples_[sensor].to() == progress_.sealed[sensor]) backlogs_.erase(sensor);
+  }
 }
 
 void Ledger::take(const entry::Seal& seal) {
-  const std::uint32_t sensor = seal.sensor;
+  for (const std::uint32_t sensor : seal.sensors(samples_.size())) take(sensor, seal);
+}
+
+void Ledger::take(std::uint32_t sensor, const entry::Seal& seal) {
   MYELIN_WELL_FORMED(seal.from == progress_.sealed[sensor]);
-  outcomes_[sensor].resize(std::min(seal.to - setup_.options.first_tick, msg::kMaxTicksBehind));
   if (seal.to > seal.from && !has_room(sensor) && !backlogs_.contains(sensor))
     backlogs_[sensor] = {progress_.entries - 1, interventions_[sensor].waiting()};
   const bool kept = !backlogs_.contains(sensor);
   if (setup_.model.sensors[sensor].takes_interventions()) {
+    outcomes_[sensor].clear();  // as earlier releases stored them
     Raster unkept(seal.from);
     interventions_[sensor].take(seal, kept ? samples_[sensor].last_page() : unkept);
   } else {
-    note_outcomes(seal);
+    note_outcomes(sensor, seal);
     if (kept) feed_samples(seal, samples_[sensor].last_page());
   }
   progress_.sealed[sensor] = seal.to;

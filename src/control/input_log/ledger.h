@@ -78,12 +78,13 @@ class Ledger {
   void note_compared(const entry::Save& save);
   bool has_room(std::uint32_t sensor) const;
   void drop_saved(SampleWindow& ticks) const;
-  void note_outcomes(const entry::Seal& seal);
+  void note_outcomes(std::uint32_t sensor, const entry::Seal& seal);
   void forget_outcomes(std::uint32_t sensor);
   void note_overdue();
   void take(const entry::Prepare& prepare);
   void take(const entry::Start& start);
   void take(const entry::Seal& seal);
+  void take(std::uint32_t sensor, const entry::Seal& seal);
   void take(const entry::Save& save);
   void take(const entry::Place& place);
   void take(const entry::Stop& stop);
@@ -101,7 +102,7 @@ class Ledger {
   std::vector<SampleWindow> samples_;
   std::map<std::uint32_t, Backlog> backlogs_;  // by sensor
   std::int64_t rereads_ = 0;
-  std::vector<std::vector<msg::Fingerprint>> outcomes_;
+  std::vector<std::vector<msg::Fingerprint>> outcomes_;  // empty until a sensor has had one
   std::vector<OldOutcomes> old_outcomes_;
   std::vector<InterventionBook> interventions_;  // by sensor
   std::vector<NodeUsage> usage_;                 // by node: the last that was added to the totals

@@ -533,15 +533,22 @@ void SampleSealer::add_interventions(entry::Seal& seal) {
   }
 }
 
-void SampleSealer::propose(Tick to) {
+void SampleSealer::propose(Tick to, SilentSeals* silent) {
   entry::Seal seal{.sensor = sensor_, .from = proposed_, .to = to};
   spec_.takes_interventions() ? add_interventions(seal) : add_samples(seal);
-  if (seal.to == seal.from && seal.accepted.empty() && seal.late.empty() && seal.refused.empty()) return;
+  if (seal.to == seal.from && seal.is_silent()) return;
   proposed_ = seal.to;
-  propose_padded(log_, std::move(seal), kSealBytesForEachPosition);
+  // One past the end must not come after the entry that ends the run.
+  if (silent == nullptr || !seal.is_silent() || seal.from >= ledger_.progress().end)
+    return propose_padded(log_, std::move(seal), kSealBytesForEachPosition);
+  const auto [shared, is_first] = silent->try_emplace({seal.from, seal.to}, seal);
+  if (is_first) return;
+  auto& ranges = shared->second.silent;
+  if (ranges.empty() || ranges.back().second != sensor_) ranges.emplace_back(sensor_, sensor_);
+  ++ranges.back().second;
 }
 
-void SampleSealer::poll(bool may_log, std::optional<Tick> sensed) {
+void SampleSealer::poll(bool may_log, std::optional<Tick> sensed, SilentSeals* silent) {
   follow_clock();
   bool changed = std::exchange(offered_, false) || resolved_at_entry_ != ledger_.progress().entries ||
                  resolved_at_search_ != search_.revision();
@@ -569,7 +576,7 @@ void SampleSealer::poll(bool may_log, std::optional<Tick> sensed) {
   }
   if (leadership_ != 0 && may_log) {
     const Tick to = sealable(sensed);
-    if (to > proposed_ || changed) propose(to);
+    if (to > proposed_ || changed) propose(to, silent);
   }
   for (auto& [peer, answers] : answers_) {
     answers.sensor = sensor_;

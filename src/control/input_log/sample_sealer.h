@@ -11,6 +11,10 @@
 
 namespace myelin {
 
+// Seals without samples that are yet to be proposed, by their first and last ticks. Each stands for all the
+// sensors that have it.
+using SilentSeals = std::map<std::pair<Tick, Tick>, entry::Seal>;
+
 // A member's dealings with one sensor, or with one module's interventions. Every member holds the offers that
 // it gets and answers them from the ledger; the leader also seals ticks and marks late samples. So a new
 // leader needs nothing from the old one. A sample is on time if any member had it by its deadline: followers
@@ -23,7 +27,8 @@ class SampleSealer {
   void receive(Peer from, msg::Offers& offers);
   // `may_log` is false once an entry that ends the run is under way. In lock-step a robot need not say that
   // it has no intervention: their ticks are sealed as far as `sensed`, where the last sensor has got to.
-  void poll(bool may_log, std::optional<Tick> sensed = {});
+  // If there is `silent`, the caller proposes what is left there. Sensors must take their turns in order.
+  void poll(bool may_log, std::optional<Tick> sensed = {}, SilentSeals* silent = nullptr);
   Tick proposed() const { return leadership_ == log_.leadership() ? proposed_ : sealed(); }
   // As in NodeUsage.
   std::uint64_t refused_in_time() const { return refused_in_time_; }
@@ -101,7 +106,7 @@ class SampleSealer {
   bool may_repeat(msg::Fingerprint fingerprint);
   void add_samples(entry::Seal& seal);
   void add_interventions(entry::Seal& seal);
-  void propose(Tick to);
+  void propose(Tick to, SilentSeals* silent);
 
   RunContext& context_;
   const Ledger& ledger_;

@@ -6,7 +6,7 @@ namespace myelin {
 
 Sealers::Sealers(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log,
                  const Coordinator& coordinator)
-    : run_(*context.run), ledger_(ledger), coordinator_(coordinator) {
+    : run_(*context.run), ledger_(ledger), log_(log), coordinator_(coordinator) {
   for (std::uint32_t sensor = 0; sensor < run_.model.sensors.size(); ++sensor)
     sealers_.emplace_back(context, ledger, search, log, sensor);
 }
@@ -31,11 +31,13 @@ std::uint64_t Sealers::refused_in_time() const {
 
 void Sealers::poll() {
   std::optional<Tick> sensed;
+  SilentSeals silent;  // only in a paced run: in steps, the order of the sensors' seals matters
   for (std::size_t sensor = 0; SampleSealer & sealer : sealers_) {
-    sealer.poll(!closed(), sensed);
+    sealer.poll(!closed(), sensed, run_.options.paced ? &silent : nullptr);
     if (run_.options.lockstep && !run_.model.sensors[sensor++].takes_interventions())
       sensed = std::min(sensed.value_or(kMaxTick), sealer.proposed());
   }
+  for (auto& [ticks, seal] : silent) log_.propose(encode_entry(std::move(seal)));
 }
 
 }  // namespace myelin

@@ -22,6 +22,7 @@ class Sealers {
 
   const Blueprint& run_;
   const Ledger& ledger_;
+  ReplicatedLog& log_;
   const Coordinator& coordinator_;
   std::vector<SampleSealer> sealers_;
 };

@@ -27,6 +27,9 @@ void InputLog::see(std::int64_t index, const Bytes& entry) {
 }
 
 void InputLog::apply(const entry::Seal& seal) {
+  for (const auto& [first, last] : seal.silent) {
+    for (std::uint32_t other = first; other < last; ++other) apply(entry::Seal{other, seal.from, seal.to});
+  }
   Sensor& sensor = sensors_.at(seal.sensor);
   require(seal.from == sensor.sealed && seal.to >= seal.from, "a seal of ticks {} to {} follows tick {}",
           seal.from, seal.to, sensor.sealed);

@@ -36,6 +36,31 @@ TEST_F(LedgerTest, ALateSampleIsMarkedAndNeverFed) {
   EXPECT_EQ(std::tuple(progress.totals.inputs_accepted, progress.totals.inputs_late), std::tuple(1, 1));
 }
 
+TEST(Ledger, OneSealStandsForManySilentSensorsWhichTakeNoRoomUntilTheySpeak) {
+  myelin::Setup setup = testing::example_setup();
+  setup.model.sensors.resize(100, setup.model.sensors[0]);
+  Ledger ledger(setup);
+  ledger.apply(entry::Prepare{1, 100'000});
+  ledger.apply(decode_entry(encode_entry(Seal{.sensor = 0, .to = 400, .silent = {{1, 7}, {8, 100}}})));
+  EXPECT_EQ(std::ranges::count(ledger.progress().sealed, 400), 99);
+  EXPECT_EQ(ledger.progress().sealed[7], 0);
+  EXPECT_LT(ledger.snapshot().size(), 100 * 400 * 2);
+
+  const std::vector<float> values{0.5, 2};
+  ledger.apply(Seal{9, 400, 404, {{401, values}}, {{3, values}}});
+  Ledger restored(setup);
+  restored.restore(ledger.snapshot());
+  EXPECT_EQ(restored.outcome(9, 401), fingerprint(values));
+  EXPECT_EQ(restored.outcome(9, 3), kLateSample);
+  EXPECT_EQ(restored.outcome(9, 4), kNoSample);
+  EXPECT_EQ(restored.outcome(10, 3), kNoSample);
+  EXPECT_EQ(restored.samples(10).to(), 400);
+
+  EXPECT_THROW(ledger.apply(Seal{.sensor = 0, .from = 400, .to = 404, .silent = {{99, 101}}}), DecodeError);
+  EXPECT_THROW(ledger.apply(Seal{.from = 400, .to = 404, .accepted = {{401, values}}, .silent = {{1, 2}}}),
+               DecodeError);
+}
+
 TEST_F(LedgerTest, WhatFollowsTheEndJoinsTheRecordOnlyOnceTheRunGoesOn) {
   apply({saved(0, 32), entry::Note{}, entry::Stop{}});
   const std::int64_t end = progress.entries;
