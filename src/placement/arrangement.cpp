@@ -6,6 +6,7 @@
 
 #include "placement/delays.h"
 #include "placement/memory.h"
+#include "protocol/routes.h"
 
 namespace myelin {
 namespace {
@@ -33,11 +34,20 @@ constexpr double kMostSenders = 4;
 
 double traffic_price(double messages) { return messages / 2 * (1 + messages / kCrowdedMessages); }
 
+std::vector<bool> riding_links(const Problem& problem, const std::vector<Pair>& homes) {
+  if (!problem.options.relayed) return {};
+  std::vector<Homes> computers;
+  computers.reserve(homes.size());
+  for (const Pair& pair : homes) computers.emplace_back(pair.begin(), pair.begin() + problem.copies);
+  return links_on_lines(problem.wiring, computers);
+}
+
 }  // namespace
 
 Arrangement::Arrangement(const Problem& problem, std::vector<Pair> homes, const std::vector<NodeId>& in_use)
     : problem_(problem),
       homes_(std::move(homes)),
+      rides_(riding_links(problem, homes_)),
       node_pair_of_(problem.nodes.size() * problem.nodes.size()),
       traffic_(problem.nodes.size()),
       work_(problem.nodes.size()),
@@ -91,7 +101,7 @@ double Arrangement::sent_per_tick(NodeId node) const {
   std::int64_t total = 0;
   for (const std::uint32_t node_pair : std::span(node_pair_of_).subspan(node * work_.size(), work_.size()))
     total += node_pairs_[node_pair].rate;
-  return static_cast<double>(total) * problem_.copies / kPeriod;
+  return static_cast<double>(total) * (problem_.options.one_sided ? 1 : problem_.copies) / kPeriod;
 }
 
 double Arrangement::traffic_saved(NodeId node) const {
@@ -137,6 +147,7 @@ void Arrangement::count_work(ModuleId module, int sign) {
 }
 
 void Arrangement::count_link(LinkId id, int sign) {
+  if (rides(id) && problem_.costs.bulk_ms.empty()) return;
   const Link& link = problem_.wiring.links[id];
   const Cadence cadence = problem_.cadence(link);
   const Tick batch = cadence.timetabled ? 0 : cadence.batch;
@@ -146,6 +157,7 @@ void Arrangement::count_link(LinkId id, int sign) {
     const NodeId to = homes_[link.target][copy];
     if (from == to) continue;
     if (!problem_.costs.bulk_ms.empty()) bulk_ms_[from] += sign * double{problem_.costs.bulk_ms[id]};
+    if (rides(id)) continue;
     // As in Timing::hop.
     const double queue_price = price * (kQueueMs / 2);
     cost_ += price * (problem_.options.one_way_ms + kWakeMs + extra_ms(from, to)) +

@@ -39,7 +39,9 @@ class Arrangement {
   double bulk_ms(NodeId node) const { return bulk_ms_[node]; }
   // What a hop between two nodes takes beyond the usual transit, without the wait behind other messages.
   double extra_ms(NodeId from, NodeId to) const { return extra_ms_[from] + extra_ms_[to]; }
-  // To both copies of its targets.
+  // Whether the link rode on the messages of short ones in the first homes. It is taken to go on doing so.
+  bool rides(LinkId link) const { return !rides_.empty() && rides_[link]; }
+  // To all the copies that hear it.
   double sent_per_tick(NodeId node) const;
   // What departures would add to its traffic if each of their modules sent by itself.
   double traffic_saved(NodeId node) const;
@@ -72,6 +74,7 @@ class Arrangement {
 
   Problem problem_;
   std::vector<Pair> homes_;
+  std::vector<bool> rides_;
   std::vector<NodePair> node_pairs_ = {NodePair{}};  // the first stands for all that never had a link
   std::vector<std::uint32_t> node_pair_of_;          // by sender, then receiver
   std::vector<std::int64_t> traffic_;                // by node: the rate of messages in and out

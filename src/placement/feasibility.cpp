@@ -164,15 +164,17 @@ Feasibility assess(const Model& model, const Wiring& wiring, const Costs& costs,
                    const std::vector<NodeSpec>& nodes, const Plan& plan, unsigned copies,
                    double round_trip_ms, double shared_cores) {
   const std::vector<double> work = costs.work();
-  const Arrangement arrangement =
-      arrangement_of({model,
-                      wiring,
-                      nodes,
-                      work,
-                      costs,
-                      copies,
-                      {.one_way_ms = round_trip_ms / 2, .departures = plan.departures}},
-                     plan);
+  const Arrangement arrangement = arrangement_of({model,
+                                                  wiring,
+                                                  nodes,
+                                                  work,
+                                                  costs,
+                                                  copies,
+                                                  {.one_way_ms = round_trip_ms / 2,
+                                                   .departures = plan.departures,
+                                                   .relayed = plan.relayed,
+                                                   .one_sided = plan.one_sided}},
+                                                 plan);
   Feasibility result = judge(arrangement, shared_cores);
   result.nodes = node_loads(arrangement, plan);
   const double upkeep_of_each = upkeep(arrangement) / copies / static_cast<double>(costs.modules.size());

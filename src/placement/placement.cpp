@@ -45,6 +45,10 @@ constexpr double kMemberWaitMs = 2;  // for a sample, on a machine whose threads
 constexpr double kAsQuick = 1.05;    // a run that is behind sends more messages than are counted
 constexpr double kAsLate = 1.25;     // but one that is so only in its peaks needs its nodes for them
 constexpr double kWorthWaiting = 7;  // messages a tick at a node, or 0.3 ms of queueing
+// Messages a tick, in and out, between a node and its own side. The other side doubles them. Under this, a
+// second way and a shorter one are worth their messages. See journal/dense-connectomes.md.
+constexpr double kDenseMessages = 12;
+constexpr double kSlowestRelayedMs = 2;  // one way: two such hops fit in kRelayedReach
 constexpr std::size_t kFewestPairsForSpare = 5;
 constexpr std::size_t kMostFullerDrafts = 5;
 constexpr std::size_t kQuicklyPlaced = 16;  // modules
@@ -81,9 +85,45 @@ bool is_crowded(const Arrangement& arrangement) {
   return usual_conditions(arrangement.problem().nodes) && excess > 0;
 }
 
-// With the timetable that suits those homes. More departures shorten the wait for one, but queue behind each
-// other and take cores. So they must gain a larger share of the pace than they add to those.
+double mean_traffic(const Problem& problem, const std::vector<Pair>& homes) {
+  const std::vector<NodeId> holders = nodes_in(homes);
+  const Arrangement arrangement(problem, homes, holders);
+  double all = 0;
+  double computing = 0;
+  for (const NodeId node : holders) {
+    all += arrangement.traffic(node);
+    computing += arrangement.residents(node).empty() ? 0 : 1;
+  }
+  return all / computing;
+}
+
+// With relays and sides, as far as those homes leave so many messages.
+Problem with_routes(Problem problem, const std::vector<Pair>& homes) {
+  PlanOptions options = problem.options;
+  options.relayed = options.one_sided = false;
+  const auto traffic = [&](bool relayed) {
+    problem.options = options;
+    problem.options.departures = 1;
+    problem.options.relayed = relayed;
+    return mean_traffic(problem, homes);
+  };
+  double least = traffic(false);
+  if (least >= kDenseMessages && options.one_way_ms <= kSlowestRelayedMs) {
+    const double relayed = traffic(true);
+    options.relayed = relayed < 0.9 * least;
+    if (options.relayed) least = relayed;
+  }
+  if (options.relayed || options.one_sided) options.departures = 1;
+  problem.options = options;
+  return problem;
+}
+
+// With the routes and the timetable that suit those homes. More departures shorten the wait for one, but
+// queue behind each other and take cores. So they must gain a larger share of the pace than they add to
+// those.
 Problem with_best_timetable(Problem problem, const std::vector<Pair>& homes) {
+  problem.options = with_routes(problem, homes).options;
+  if (problem.options.relayed || problem.options.one_sided) return problem;
   const std::vector<NodeId> holders = nodes_in(homes);
   const bool crowded = is_crowded(Arrangement(problem, homes, holders));
   // With no network, and other modules to fill a thread's waits, only the cores count. See
@@ -352,8 +392,10 @@ class Planner {
         pairs.push_back({pairs[index][1], pairs[index][0]});
     }
     const std::vector<Pair> even = fit_by_work(problem, pairs);
+    const std::vector<Pair> linked = with_pins(fit_by_links(problem, even));
+    problem.options = with_routes(problem, linked).options;
     Arrangement by_work(problem, with_pins(even), freedom.in_use);
-    Arrangement by_links(problem, with_pins(fit_by_links(problem, even)), freedom.in_use);
+    Arrangement by_links(problem, linked, freedom.in_use);
     Arrangement& arrangement = by_links.cost() < by_work.cost() ? by_links : by_work;
     improve(arrangement, freedom);
     std::vector<Pair> homes = arrangement.homes();
@@ -481,9 +523,12 @@ Plan plan_placement(const Model& model, const Wiring& wiring, const Costs& costs
   const std::vector<Pair> homes =
       copies == 1 ? planner.spread_second_holders(planner.homes()) : planner.homes();
   for (const Pair& pair : homes) plan.homes.push_back({pair[0], pair[1]});
-  plan.departures = with_best_timetable(problem, homes).options.departures;
+  const PlanOptions chosen = with_best_timetable(problem, homes).options;
+  plan.departures = chosen.departures;
+  plan.relayed = chosen.relayed;
+  plan.one_sided = chosen.one_sided;
   const Arrangement arrangement(problem, homes, nodes_in(homes));
-  plan.crowded = is_crowded(arrangement);
+  plan.crowded = plan.relayed || plan.one_sided || is_crowded(arrangement);
   plan.members = choose_members(nodes, arrangement);
   return plan;
 }

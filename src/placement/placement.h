@@ -24,6 +24,9 @@ struct PlanOptions {
   std::uint32_t departures = 2;  // as in Plan. Searches take this number, and a plan then gets the best
   // For machines that may turn bad: nodes stay half empty, and some idle, as far as there are enough.
   bool headroom = false;
+  // As in Plan. The planner chooses them.
+  bool relayed = false;
+  bool one_sided = false;
 };
 
 // Throws InputError with fewer than three machines.

@@ -42,7 +42,8 @@ struct Problem {
 
   Cadence cadence(const Link& link) const {
     return cadence_of(link, options.one_way_ms, options.departures,
-                      std::max(costs.modules[link.source].cores, costs.modules[link.target].cores) >= heavy);
+                      std::max(costs.modules[link.source].cores, costs.modules[link.target].cores) >= heavy,
+                      options.relayed);
   }
 };
 

@@ -63,13 +63,18 @@ Edge Timing::hop(const Link& link, unsigned copy, const std::vector<Sender>& sen
   const auto reach = static_cast<double>(link.reach);
   const auto [step, computing_ms] = senders[from];
   if (sender == receiver) return {from, to, computing_ms, reach};
-  const Cadence cadence = problem().cadence(link);
+  const bool relayed = arrangement_.rides(&link - problem().wiring.links.data());
+  const Cadence cadence = relayed ? Cadence{kTimetableTicks, true} : problem().cadence(link);
   const double wait = steps_waited(cadence);
   Edge edge{from, to, computing_ms + wait * step, cadence.timetabled ? reach : reach - wait};
   edge.cost += std::max(kWakeMs, transit_ms() + arrangement_.extra_ms(sender, receiver)) +
                (queue_ms(arrangement_.traffic(sender)) + queue_ms(arrangement_.traffic(receiver))) / 2 +
                arrangement_.bulk_ms(sender) / 2 + crowding_ms(arrangement_.load(sender)) +
                crowding_ms(arrangement_.load(receiver));
+  if (relayed) {
+    edge.cost *= 2;
+    edge.allowance -= static_cast<double>(cadence_to_relay(link.reach).batch - kTimetableTicks);
+  }
   return edge;
 }
 

@@ -11,8 +11,10 @@ constexpr std::size_t kFullMessage = 256 << 10;
 constexpr Nanos kBusyGap = 3 * kTickLength / 2;
 
 // A node that is behind a source's memory catches up from its twin, so it has no use for later frames.
-Tick first_to_send(Peer peer, const Track& source, Tick next) {
-  return is_client(peer) ? std::max(next, source.from()) : next;
+// One that is behind a relay's gets the rest from the source.
+Tick first_to_send(Peer peer, const Audience::Subscription& subscription, Tick next) {
+  const bool skips = is_client(peer) || subscription.leg == msg::Leg::kFromRelay;
+  return skips ? std::max(next, subscription.source.from()) : next;
 }
 
 // A tick or two of a long link are not worth a frame.
@@ -22,17 +24,29 @@ bool cannot_wait_for_next_round(Tick unsent, Cadence cadence) {
   return unsent + kTimetableTicks > cadence.batch;
 }
 
+// A frame to a relay makes two, and the next departure is sure to come.
+bool is_wanted(Tick unsent, const Audience::Subscription& subscription, bool (*if_direct)(Tick, Cadence)) {
+  if (subscription.leg == msg::Leg::kFromRelay) return unsent > 0;
+  return (subscription.leg == msg::Leg::kToRelay ? cannot_wait_for_next_round : if_direct)(
+      unsent, subscription.cadence);
+}
+
 }  // namespace
 
 Tick FrameSender::unsent(Peer peer, const Audience::Subscription& subscription) const {
-  const Tick first = first_to_send(peer, subscription.source, subscription.next);
+  const Tick first = first_to_send(peer, subscription, subscription.next);
   return subscription.source.end_from(first) - first;
 }
 
-bool FrameSender::is_due(Peer peer, const Audience::Subscription& subscription) const {
-  const Tick first = first_to_send(peer, subscription.source, subscription.next);
+bool FrameSender::is_due(const Audience::Subscriber& subscriber,
+                         const Audience::Subscription& subscription) const {
+  const Tick first = first_to_send(subscriber.peer, subscription, subscription.next);
   const Tick end = subscription.source.end_from(first);
-  return end > first && end >= context_.run->feeds[subscription.feed].cadence.due_at(first);
+  if (end <= first) return false;
+  if (subscription.leg != msg::Leg::kFromRelay) return end >= subscription.cadence.due_at(first);
+  // It waits for this node's next departure, unless its target needs it to get that far.
+  return first + context_.run->feeds[subscription.feed].reach <
+         round_down(subscriber.departed, kTimetableTicks) + kTimetableTicks;
 }
 
 FrameSender::Readiness FrameSender::readiness(const Sharing& sharing,
@@ -46,16 +60,16 @@ FrameSender::Readiness FrameSender::readiness(const Sharing& sharing,
   Tick departure = kMaxTick;
   for (const auto& subscription : subscriber.subscriptions) {
     const Feed& feed = feeds[subscription->feed];
-    if ((in_round && feed.kind == Feed::Kind::kLink) || !is_due(subscriber.peer, *subscription)) continue;
-    if (!may_wait(feed.cadence)) return Readiness::kReady;
-    departure = std::min(departure, feed.cadence.due_at(subscription->next));
+    if ((in_round && feed.kind == Feed::Kind::kLink) || !is_due(subscriber, *subscription)) continue;
+    if (!may_wait(subscription->cadence)) return Readiness::kReady;
+    departure = std::min(departure, subscription->cadence.due_at(subscription->next));
   }
   if (departure == kMaxTick) return Readiness::kNotDue;
   // A module that has missed an earlier departure is not waited for.
   const auto is_awaited = [&](const auto& subscription) {
     const Feed& feed = feeds[subscription->feed];
     const Tick next = subscription->next;
-    if (!may_wait(feed.cadence) || feed.cadence.due_at(next) != departure) return false;
+    if (!may_wait(subscription->cadence) || subscription->cadence.due_at(next) != departure) return false;
     const Track& source = subscription->source;
     return source.from() <= next && next <= source.to() && source.to() < departure &&
            departure <= sharing.bound_for[feed.source];
@@ -65,7 +79,7 @@ FrameSender::Readiness FrameSender::readiness(const Sharing& sharing,
 }
 
 void FrameSender::send_now(const Audience::Subscriber& subscriber) {
-  const auto due = [&](const auto& subscription) { return is_due(subscriber.peer, *subscription); };
+  const auto due = [&](const auto& subscription) { return is_due(subscriber, *subscription); };
   if (std::ranges::any_of(subscriber.subscriptions, due)) send(subscriber, rides_along);
 }
 
@@ -102,8 +116,7 @@ void FrameSender::review(const std::shared_ptr<const Audience>& audience, Module
     after_round_ = audience;
   }
   for (const auto& [subscriber, subscription] : found->second) {
-    if ((round_end != 0 && !is_client(subscriber->peer)) || !is_due(subscriber->peer, *subscription))
-      continue;
+    if ((round_end != 0 && !is_client(subscriber->peer)) || !is_due(*subscriber, *subscription)) continue;
     notice();
     const auto is_listed = [listed = subscriber](const auto& due) { return due.get() == listed; };
     if (std::ranges::none_of(due_, is_listed)) due_.emplace_back(audience, subscriber);
@@ -132,7 +145,7 @@ void FrameSender::send_due(bool busy) {
 bool FrameSender::cut(Peer peer, Audience::Subscription& subscription) {
   const Feed& feed = context_.run->feeds[subscription.feed];
   for (Tick next = subscription.next;;) {
-    const Tick first = first_to_send(peer, subscription.source, next);
+    const Tick first = first_to_send(peer, subscription, next);
     if (first > kMaxTick) return false;
     ticks_.reset(first);
     subscription.source.read(first, first + kMaxFrameTicks, [&](Track::Values values) {
@@ -155,10 +168,15 @@ void FrameSender::send(const Audience::Subscriber& subscriber, bool (*wanted)(Ti
   bool full = false;
   for (const std::shared_ptr<Audience::Subscription>& subscription : subscriber.subscriptions) {
     const Feed& feed = context_.run->feeds[subscription->feed];
-    if (!wanted(unsent(subscriber.peer, *subscription), feed.cadence) || !cut(subscriber.peer, *subscription))
+    if (!is_wanted(unsent(subscriber.peer, *subscription), *subscription, wanted) ||
+        !cut(subscriber.peer, *subscription))
       continue;
     const Frame& frame =
         message.frames.emplace_back(subscription->feed, ticks_.from(), ticks_.to(), feed.encode(ticks_));
+    // Before the relayed links are looked at: one that comes meanwhile is either seen here, or found due.
+    if (feed.kind == Feed::Kind::kLink && subscription->leg != msg::Leg::kFromRelay &&
+        frame.to > subscriber.departed)
+      subscriber.departed = frame.to;
     null_frames += frame.data.empty() ? 1 : 0;
     // Dense spikes take little room, but as long to code.
     size += std::max(frame.data.size(), ticks_.count()) + sizeof frame;

@@ -29,11 +29,14 @@ struct Audience {
   struct Subscription {
     const FeedId feed;
     const Track& source;
+    const msg::Leg leg;
+    const Cadence cadence;
     std::atomic<Tick> next = 0;  // a thread that moves it sends those ticks
   };
   struct Subscriber {
     Peer peer;
-    std::vector<std::shared_ptr<Subscription>> subscriptions;
+    std::vector<std::shared_ptr<Subscription>> subscriptions;  // those that this node relays come last
+    mutable std::atomic<Tick> departed = 0;  // the furthest that any other link has been sent
     mutable std::atomic<Nanos> held_since = kNever;
     mutable std::atomic<Nanos> sent_at = INT64_MIN;
   };
@@ -41,6 +44,7 @@ struct Audience {
   std::shared_ptr<Sharing> sharing;
   std::deque<Subscriber> subscribers;  // but for those whose connection is behind
   std::map<ModuleId, std::vector<std::pair<const Subscriber*, const Subscription*>>> of_module;
+  std::multimap<FeedId, std::pair<const Subscriber*, const Subscription*>> of_relayed;
 };
 
 // One thread's sending. Messages cost far more than bytes, so a peer gets one only when a feed is due, and
@@ -57,6 +61,7 @@ class FrameSender {
   // due.
   void send_due(bool busy = false);
 
+  bool is_due(const Audience::Subscriber& subscriber, const Audience::Subscription& subscription) const;
   // Both send one message, if it is due. What is still due afterwards is left to the receiving thread.
   void send_now(const Audience::Subscriber& subscriber);
   void send_or_hold(const Sharing& sharing, const Audience::Subscriber& subscriber, Nanos now);
@@ -65,7 +70,6 @@ class FrameSender {
   enum class Readiness : std::uint8_t { kNotDue, kIncomplete, kReady };
 
   Tick unsent(Peer peer, const Audience::Subscription& subscription) const;
-  bool is_due(Peer peer, const Audience::Subscription& subscription) const;
   Readiness readiness(const Sharing& sharing, const Audience::Subscriber& subscriber) const;
   bool ends_round(const Audience& audience, Tick end) const;
   // `wanted` says whether a feed with so many unsent ticks gets a frame.

@@ -20,6 +20,13 @@ constexpr std::size_t kMostEarlyFrames = 16;
 // Of spikes that wait for modules: for all links together, though each may have the lesser.
 constexpr std::size_t kHoardBytes = 64 << 20;
 constexpr std::size_t kLeastHoardBytes = 1 << 20;
+// A relay keeps so many ticks, for a node that has lost a frame or turns to it from the other relay.
+constexpr Tick kRelayHistory = 2 * kBlockTicks;
+// After the pacer has let its last tick begin. Its sender's side has then used half of the usual lead.
+constexpr Nanos kLateFrame = 4 * kMillisecond;
+// For that, one supplier is doubted in this time, since the other side may be as late. If that shows itself
+// to be ahead, all may be for as long.
+constexpr Nanos kDoubtGap = 16 * kMillisecond;
 
 }  // namespace
 
@@ -30,14 +37,37 @@ Inlets::Inlets(TickContext& context, const RunView& view, const Nanos& now)
       inlets_(context.run->feeds.size()),
       giving_way_(context.run->wiring.modules.size()) {}
 
+void Inlets::listen(FeedId feed) {
+  if (!inlets_[feed].relays) open_.push_back(feed);
+  review_suppliers();
+}
+
+void Inlets::shut(FeedId feed) {
+  for (const Supplier& supplier : inlets_[feed].suppliers)
+    wants_[supplier.node].wants.push_back({feed, msg::kCancel});
+  inlets_[feed] = Inlet();
+  context_.heard[feed].close();
+  std::erase(open_, feed);
+}
+
+// It never goes back, which would rob the other subscribers. One that is so far behind turns to the source.
+void Inlets::relay(const msg::Want& want) {
+  Inlet& inlet = inlets_[want.feed];
+  Track& heard = context_.heard[want.feed];
+  if (!inlet.open) {
+    if (want.from < 0) return shut(want.feed);
+    if (!inlet.relays) listen(want.feed);
+    if (!inlet.relays || want.from > heard.to() + kRelayHistory) heard.reset(want.from);
+  }
+  inlet.relays = want.from >= 0;
+}
+
 void Inlets::need_from(ModuleId module, Tick tick) {
   for (const FeedId feed : context_.run->feeds.into(module)) {
     Track& heard = context_.heard[feed];
     const Tick first_needed = tick - context_.run->feeds[feed].reach;
-    if (!std::exchange(inlets_[feed].open, true)) {
-      open_.push_back(feed);
-      sweep_at_ = now_;
-    }
+    if (!inlets_[feed].open) listen(feed);
+    inlets_[feed].open = true;
     const bool goes_back = first_needed < heard.from();
     goes_back ? heard.reset(first_needed) : heard.drop_before(first_needed);
     if (Tick& until = inlets_[feed].sated_until; until >= 0 && (goes_back || first_needed >= until)) {
@@ -49,13 +79,7 @@ void Inlets::need_from(ModuleId module, Tick tick) {
 }
 
 void Inlets::close(ModuleId module) {
-  for (const FeedId feed : context_.run->feeds.into(module)) {
-    for (const Supplier& supplier : inlets_[feed].suppliers)
-      wants_[supplier.node].wants.push_back({feed, msg::kCancel});
-    inlets_[feed] = Inlet();
-    context_.heard[feed].close();
-  }
-  std::erase_if(open_, [this](FeedId feed) { return !inlets_[feed].open; });
+  for (const FeedId feed : context_.run->feeds.into(module)) shut(feed);
 }
 
 void Inlets::note_giving_way(ModuleId module, bool gives_way) {
@@ -71,11 +95,13 @@ void Inlets::receive(NodeId from, const msg::Frames& frames) {
   }
   for (const Frame& frame : frames.frames) {
     if (!note_frame(from, frame)) continue;
-    const Track& heard = context_.heard[frame.feed];
+    Track& heard = context_.heard[frame.feed];
     frame.from > heard.to() ? keep_early(frame) : take(frame.feed, frame.from, frame.to, frame.data);
     std::vector<Frame>& early = inlets_[frame.feed].early;
     for (; !early.empty() && early.front().from <= heard.to(); early.erase(early.begin()))
       take(frame.feed, early.front().from, early.front().to, early.front().data);
+    if (inlets_[frame.feed].relays) context_.relayed.push_back(frame.feed);
+    if (!inlets_[frame.feed].open) heard.drop_before(heard.to() - kRelayHistory);
     if (heard.to() - heard.from() > kFeedHistory) check_hoard(frame.feed);
   }
 }
@@ -113,8 +139,36 @@ bool Inlets::note_frame(NodeId from, const Frame& frame) {
   const Tick mark = context_.heard[frame.feed].to();
   const bool astray = (frame.from > mark && suppliers.size() == 1) || frame.to + kBlockTicks < mark;
   if (astray && now_ >= supplier->asked + patience(from)) ask(frame.feed, *supplier);
-  if (frame.from <= mark) supplier->contact = now_;
+  if (frame.from > mark) return true;
+  judge(*supplier, frame);
+  supplier->contact = now_;
   return true;
+}
+
+bool Inlets::has_one_side(FeedId feed) const {
+  return choice_.is_one_sided() && inlets_[feed].breadth == Supply::Breadth::kUsual &&
+         inlets_[feed].suppliers.size() == 1 && context_.run->feeds[feed].kind == Feed::Kind::kLink;
+}
+
+// By a frame that fits.
+void Inlets::judge(Supplier& supplier, const Frame& frame) {
+  constexpr Nanos kFramesInMean = 512;
+  const Tick reach = context_.run->feeds[frame.feed].reach;
+  const bool was_in_time = supplier.in_time > 0;
+  const bool in_time = frame.to + reach > context_.heard[frame.feed].to();
+  supplier.in_time = in_time ? supplier.in_time + frame.to - frame.from : 0;
+  if (reach >= kRelayedReach || !choice_.has_choice()) return;
+  if (!in_time && choice_.is_one_sided()) choice_.note_trailing(supplier.node, frame);
+  if (was_in_time)
+    departure_gap_ +=
+        (std::min(now_ - supplier.contact, 2 * departure_gap_) - departure_gap_) / kFramesInMean;
+  if (!in_time && supplier.node == doubted_) rightly_doubted_at_ = std::min(now_, doubted_at_ + kDoubtGap);
+  // A supplier that is only slow sets the pace of its whole side, so it is never overdue by that.
+  const RunOptions& options = context_.run->options;
+  const bool may_doubt = now_ >= doubted_at_ + kDoubtGap || now_ < rightly_doubted_at_ + kDoubtGap;
+  if (options.paced && view_.running() && may_doubt && has_one_side(frame.feed) &&
+      now_ > view_.start_of(frame.to) - options.lead + kLateFrame)
+    doubt(supplier.node);
 }
 
 void Inlets::keep_early(const Frame& frame) {
@@ -138,7 +192,7 @@ void Inlets::take(FeedId id, Tick from, Tick to, ByteView data) {
 Nanos Inlets::starved(FeedId feed, Nanos since) {
   Inlet& inlet = inlets_[feed];
   inlet.own_is_stuck = now_ >= since + kAskGap;
-  Nanos wake = now_ + rested(kStarvedAskGap);
+  Nanos wake = std::min(now_ + rested(kStarvedAskGap), hedge(feed, since));
   for (Supplier& supplier : inlet.suppliers) {
     const Nanos last = std::max(since, supplier.contact);
     const Nanos gap = rested(std::max(std::min(2 * (last - since), kStarvedAskGap), patience(supplier.node)));
@@ -146,6 +200,39 @@ Nanos Inlets::starved(FeedId feed, Nanos since) {
     wake = std::min(wake, std::max(since, supplier.contact) + gap);
   }
   return wake;
+}
+
+// Widens the supply of a link that is overdue, by the pace at which the run goes. Returns when it will be.
+Nanos Inlets::hedge(FeedId feed, Nanos since) {
+  Inlet& inlet = inlets_[feed];
+  const Nanos gap = view_.running() ? std::max(departure_gap_, kTimetableTicks * kTickLength) : kAskGap;
+  if (has_one_side(feed)) {
+    const Tick batch = std::max(context_.run->feeds[feed].cadence.batch, kTimetableTicks);
+    const Nanos overdue =
+        std::min(since + 3 * gap / 2, inlet.suppliers[0].contact + gap * (batch + 2) / kTimetableTicks);
+    if (now_ < overdue) return overdue;
+    doubt(inlet.suppliers[0].node);
+  }
+  if (!inlet.relay || inlet.breadth == Supply::Breadth::kAll) return kNever;
+  if (const Nanos overdue = since + 4 * gap; now_ < overdue) return overdue;
+  inlet.breadth = Supply::Breadth::kAll;
+  for (Supplier& supplier : inlet.suppliers) supplier.in_time = 0;
+  review_suppliers();
+  return kNever;
+}
+
+// All that comes from the node is heard from the other side too, or each link would have its own wait.
+void Inlets::doubt(NodeId node) {
+  doubted_ = node;
+  doubted_at_ = now_;
+  for (const FeedId feed : open_) {
+    Inlet& inlet = inlets_[feed];
+    const auto supplier = std::ranges::find(inlet.suppliers, node, &Supplier::node);
+    if (supplier == inlet.suppliers.end()) continue;
+    supplier->in_time = 0;
+    inlet.breadth = std::max(inlet.breadth, Supply::Breadth::kBothSides);
+  }
+  review_suppliers();
 }
 
 // How long to wait for a node's answer or its next frame: frames may be two ticks apart.
@@ -157,45 +244,47 @@ Nanos Inlets::rested(Nanos gap) const { return std::max(gap, std::ssize(open_) *
 
 void Inlets::ask(FeedId feed, Supplier& supplier) {
   supplier.asked = supplier.contact = now_;
-  wants_[supplier.node].wants.push_back({feed, context_.heard[feed].to()});
+  wants_[supplier.node].wants.push_back({feed, context_.heard[feed].to(), supplier.leg});
 }
 
-void Inlets::choose_suppliers(FeedId id, std::vector<NodeId>& nodes) {
+void Inlets::choose_suppliers(FeedId id, std::vector<Supplier>& chosen) {
   const Feed& feed = context_.run->feeds[id];
-  nodes.clear();
-  if (inlets_[id].sated_until >= 0) return;
+  Inlet& inlet = inlets_[id];
+  chosen.clear();
+  if (inlet.sated_until >= 0) return;
   if (feed.kind == Feed::Kind::kSensor) {
-    nodes = view_.members;
-  } else {
-    const Track& own = context_.source_of(feed);
-    const Tick mark = context_.heard[id].to();
-    const bool stuck = std::exchange(inlets_[id].own_is_stuck, false);
-    if (!stuck && !giving_way_[feed.source] && own.from() <= mark && mark <= own.to()) return;
-    for (const Holder& holder : view_.placement->holders[feed.source]) {
-      if (holder.computes) nodes.push_back(holder.node);
+    for (const NodeId member : view_.members) {
+      if (member != context_.self) chosen.push_back({member});
     }
+    return;
   }
-  std::erase(nodes, context_.self);
+  if (!inlet.open) return choice_.choose(feed, msg::Leg::kToRelay, inlet, chosen);
+  if (!std::exchange(inlet.is_routed, true)) choice_.route(id, inlet);
+  const Track& own = context_.source_of(feed);
+  const Tick mark = context_.heard[id].to();
+  const bool stuck = std::exchange(inlet.own_is_stuck, false);
+  if (stuck || giving_way_[feed.source] || mark < own.from() || mark > own.to())
+    choice_.choose(feed, msg::Leg::kDirect, inlet, chosen);
 }
 
 void Inlets::sweep() {
   const bool over = view_.over();
   sweep_at_ = open_.empty() ? kNever : now_ + rested(over ? kAskGap : kSweepGap);
-  std::vector<NodeId> nodes;
-  std::vector<Supplier> suppliers;
+  const bool rerouted = choice_.refresh();
+  std::vector<Supplier> chosen;
   for (const FeedId feed : open_) {
     Inlet& inlet = inlets_[feed];
-    choose_suppliers(feed, nodes);
-    suppliers.clear();
-    for (const NodeId node : nodes) {
-      const auto before = std::ranges::find(inlet.suppliers, node, &Supplier::node);
-      suppliers.push_back(before != inlet.suppliers.end() ? *before : Supplier{node});
-    }
+    if (rerouted) inlet.is_routed = false;
+    choose_suppliers(feed, chosen);
     for (const Supplier& before : inlet.suppliers) {
-      if (std::ranges::find(nodes, before.node) == nodes.end())
+      const auto still = std::ranges::find(chosen, before.node, &Supplier::node);
+      if (still == chosen.end()) {
         wants_[before.node].wants.push_back({feed, msg::kCancel});
+      } else if (still->leg == before.leg) {
+        *still = before;
+      }
     }
-    inlet.suppliers = suppliers;
+    inlet.suppliers = chosen;
 
     for (Supplier& supplier : inlet.suppliers) {
       if (!over && now_ >= supplier.contact + rested(kAskGap)) ask(feed, supplier);
@@ -204,6 +293,7 @@ void Inlets::sweep() {
 }
 
 Nanos Inlets::poll() {
+  for (const msg::Want& want : std::exchange(context_.to_relay, {})) relay(want);
   const std::int64_t version = view_.placement->version;
   if (std::exchange(placement_version_, version) != version || now_ >= sweep_at_) sweep();
   for (auto& [node, subscribe] : std::exchange(wants_, {})) context_.send(node, std::move(subscribe));

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "protocol/blocks.h"
-#include "realtime/tick_context.h"
+#include "realtime/suppliers.h"
 
 namespace myelin {
 
@@ -12,7 +12,8 @@ namespace myelin {
 //
 // A link is taken from every computing copy of its sender, so that one which is slow, stalled or gone delays
 // nothing. A copy on this node is enough by itself while it keeps up. A sensor is taken from all members of
-// the input log.
+// the input log. In a dense connectome a link may come through relays, or from one side only: see Supply.
+// The links that this node relays are received here too.
 //
 // A link whose sender is far ahead is not listened to for a while. The sender keeps what is not saved.
 class Inlets {
@@ -38,35 +39,43 @@ class Inlets {
   Nanos poll();
 
  private:
-  struct Supplier {
-    NodeId node;
-    Nanos contact = INT64_MIN;  // when it was last asked, or sent a frame that fitted
-    Nanos asked = INT64_MIN;
-  };
-  struct Inlet {
-    bool open = false;
+  struct Inlet : Supply {
+    bool open = false;          // for a module
+    bool relays = false;        // for other nodes
+    bool is_routed = false;     // by the present placement
     bool own_is_stuck = false;  // the sender's copy on this node
     Tick sated_until = -1;      // it has no suppliers before its track begins there
-    std::vector<Supplier> suppliers;
-    std::vector<Frame> early;  // that have overtaken others, by their first tick
+    std::vector<Frame> early;   // that have overtaken others, by their first tick
   };
 
+  void listen(FeedId feed);
+  void shut(FeedId feed);
+  void relay(const msg::Want& want);
+  Nanos hedge(FeedId feed, Nanos since);
+  void doubt(NodeId node);
   bool note_frame(NodeId from, const Frame& frame);
   void take(FeedId id, Tick from, Tick to, ByteView data);
   void check_hoard(FeedId id);
+  bool has_one_side(FeedId feed) const;
+  void judge(Supplier& supplier, const Frame& frame);
   void keep_early(const Frame& frame);
   Nanos patience(NodeId node) const;
   Nanos rested(Nanos gap) const;
   void ask(FeedId feed, Supplier& supplier);
   void sweep();
-  void choose_suppliers(FeedId id, std::vector<NodeId>& nodes);
+  void choose_suppliers(FeedId id, std::vector<Supplier>& chosen);
 
   TickContext& context_;
   const RunView& view_;
   const Nanos& now_;
   std::vector<Inlet> inlets_;     // by feed
   std::vector<bool> giving_way_;  // by module
-  std::vector<FeedId> open_;
+  std::vector<FeedId> open_;      // for either
+  SupplierChoice choice_{context_, view_, now_};
+  Nanos departure_gap_ = kTimetableTicks * kTickLength;  // between a short link's frames, of late
+  NodeId doubted_ = kNoNode;                             // the last
+  Nanos doubted_at_ = INT64_MIN;
+  Nanos rightly_doubted_at_ = INT64_MIN;  // when that one's twin was found to be ahead
   std::map<NodeId, msg::Subscribe> wants_;
   std::int64_t placement_version_ = 0;
   Nanos sweep_at_ = kNever;

@@ -9,6 +9,16 @@ constexpr std::size_t kMaxBacklog = 4 << 20;
 
 }  // namespace
 
+std::shared_ptr<Audience::Subscription> Outlets::subscription_for(const msg::Want& want) const {
+  const Feed& feed = context_.run->feeds[want.feed];
+  const auto with = [&](const Track& source, Cadence cadence) {
+    return std::make_shared<Audience::Subscription>(want.feed, source, want.leg, cadence);
+  };
+  if (want.leg == msg::Leg::kFromRelay) return with(context_.heard[want.feed], {});
+  return with(context_.source_of(feed),
+              want.leg == msg::Leg::kToRelay ? cadence_to_relay(feed.reach) : feed.cadence);
+}
+
 void Outlets::receive(Peer from, const msg::Subscribe& subscribe) {
   auto& of_peer = subscriptions_[from];
   for (const msg::Want& want : subscribe.wants) {
@@ -16,13 +26,16 @@ void Outlets::receive(Peer from, const msg::Subscribe& subscribe) {
       if (of_peer.erase(want.feed) > 0) audience_.reset();
       continue;
     }
-    const Track& source = context_.source_of(context_.run->feeds[want.feed]);
     std::shared_ptr<Audience::Subscription>& subscription = of_peer[want.feed];
-    if (!subscription) {
-      subscription = std::make_shared<Audience::Subscription>(want.feed, source);
+    if (!subscription || subscription->leg != want.leg) {
+      subscription = subscription_for(want);
       audience_.reset();
     }
-    subscription->next = want.from == msg::kFromNow ? std::max(view_.saved, source.to()) : want.from;
+    subscription->next =
+        want.from == msg::kFromNow ? std::max(view_.saved, subscription->source.to()) : want.from;
+    if (want.leg != msg::Leg::kFromRelay) continue;
+    relayed_.insert(want.feed);
+    context_.to_relay.push_back({want.feed, subscription->next});
   }
   asking_.insert(from);
 }
@@ -33,9 +46,16 @@ void Outlets::forget(Peer client) {
 }
 
 void Outlets::follow_placement() {
+  std::set<NodeId> computing;
+  for (const std::vector<Holder>& holders : view_.placement->holders) {
+    for (const Holder& holder : holders) {
+      if (holder.computes) computing.insert(holder.node);
+    }
+  }
   for (auto& [peer, of_peer] : subscriptions_) {
     if (is_client(peer)) continue;
     std::erase_if(of_peer, [&, node = peer](const auto& subscription) {
+      if (subscription.second->leg == msg::Leg::kToRelay) return !computing.contains(node);
       const Holder* holder = view_.placement->find(context_.run->feeds[subscription.first].target, node);
       return holder == nullptr || !holder->computes;
     });
@@ -71,6 +91,35 @@ void Outlets::expect(std::span<const std::shared_ptr<Pipeline>> pipelines, Tick 
   for (const auto& pipeline : pipelines) pipeline->round_end.store(gate, std::memory_order_relaxed);
 }
 
+void Outlets::add_subscriber(Audience& audience, Peer peer) const {
+  Audience::Subscriber& subscriber = audience.subscribers.emplace_back(peer);
+  for (const bool relayed : {false, true}) {
+    for (const auto& [id, subscription] : subscriptions_.at(peer)) {
+      if ((subscription->leg == msg::Leg::kFromRelay) != relayed) continue;
+      subscriber.subscriptions.push_back(subscription);
+      const Feed& feed = context_.run->feeds[id];
+      if (relayed) {
+        audience.of_relayed.emplace(id, std::pair(&subscriber, subscription.get()));
+      } else if (feed.kind != Feed::Kind::kSensor) {
+        audience.of_module[feed.source].emplace_back(&subscriber, subscription.get());
+        subscriber.departed = std::max(subscriber.departed.load(),
+                                       std::min(subscription->next.load(), subscription->source.to()));
+      }
+    }
+  }
+}
+
+void Outlets::review_relaying() {
+  if (relayed_.empty()) return;
+  std::set<FeedId> unwanted = std::exchange(relayed_, {});
+  for (const auto& of_peer : std::views::values(subscriptions_)) {
+    for (const auto& [id, subscription] : of_peer) {
+      if (subscription->leg == msg::Leg::kFromRelay) relayed_.insert(unwanted.extract(id));
+    }
+  }
+  for (const FeedId feed : unwanted) context_.to_relay.push_back({feed, msg::kCancel});
+}
+
 const std::shared_ptr<const Audience>& Outlets::audience() {
   for (const auto& [peer, of_peer] : subscriptions_) {
     const bool congested = context_.host->backlog(peer) > kMaxBacklog;
@@ -82,16 +131,10 @@ const std::shared_ptr<const Audience>& Outlets::audience() {
   const auto audience = std::make_shared<Audience>();
   audience->sharing = sharing_;
   moved();  // The last one may have had a message held.
-  for (const auto& [peer, of_peer] : subscriptions_) {
-    if (congested_.contains(peer)) continue;
-    Audience::Subscriber& subscriber = audience->subscribers.emplace_back(peer);
-    for (const auto& [id, subscription] : of_peer) {
-      subscriber.subscriptions.push_back(subscription);
-      const Feed& feed = context_.run->feeds[id];
-      if (feed.kind != Feed::Kind::kSensor)
-        audience->of_module[feed.source].emplace_back(&subscriber, subscription.get());
-    }
+  for (const Peer peer : std::views::keys(subscriptions_)) {
+    if (!congested_.contains(peer)) add_subscriber(*audience, peer);
   }
+  review_relaying();
   return audience_ = audience;
 }
 
@@ -103,6 +146,13 @@ Nanos Outlets::poll(Nanos now, Nanos latest) {
     if (now < overdue) wake = std::min(wake, overdue);
     if (now >= overdue && sharing_->round_end.exchange(0) != 0) moved();
   }
+  for (const FeedId feed : context_.relayed) {
+    const auto [first, last] = audience_->of_relayed.equal_range(feed);
+    for (const auto& [subscriber, subscription] : std::ranges::subrange(first, last) | std::views::values) {
+      if (sender_.is_due(*subscriber, *subscription)) asking_.insert(subscriber->peer);
+    }
+  }
+  context_.relayed.clear();
   const bool to_all = context_.frames_left.exchange(false);
   for (const Audience::Subscriber& subscriber : audience_->subscribers) {
     if (asking_.contains(subscriber.peer)) sender_.send_now(subscriber);

@@ -29,6 +29,9 @@ class Outlets {
   Nanos poll(Nanos now, Nanos latest = kNever);
 
  private:
+  std::shared_ptr<Audience::Subscription> subscription_for(const msg::Want& want) const;
+  void add_subscriber(Audience& audience, Peer peer) const;
+  void review_relaying();
   Tick goal_of(const Pipeline& pipeline) const;
 
   TickContext& context_;
@@ -36,6 +39,7 @@ class Outlets {
   std::map<Peer, std::map<FeedId, std::shared_ptr<Audience::Subscription>>> subscriptions_;
   std::set<Peer> congested_;
   std::set<Peer> asking_;
+  std::set<FeedId> relayed_;
   std::shared_ptr<const Audience> audience_;  // null if it is out of date
   const std::shared_ptr<Sharing> sharing_ = std::make_shared<Sharing>(context_.projected.size());
   Tick gate_ = 0;

@@ -70,6 +70,11 @@ class TickContext {
   std::vector<Track> projected{run->wiring.modules.size()};
   std::vector<Track> actuated{run->model.actuators.size()};
 
+  // From Outlets to Inlets and back: what this node is asked to relay, or no longer, and which of it has
+  // come.
+  std::vector<msg::Want> to_relay;
+  std::vector<FeedId> relayed;
+
   FrameEchoes round_trips{std::max<std::size_t>(run->nodes.size(), kMaxNodes)};  // nodes may join the run
   RunningFigures figures;
   std::atomic<bool> frames_left = false;  // that were due, but too many for one message

@@ -8,7 +8,7 @@ gtest_discover_tests(test_sim_world DISCOVERY_MODE PRE_TEST)
 
 add_library(sim_brains STATIC growth/brains.cpp)
 target_link_libraries(sim_brains PUBLIC sim_world node client)
-add_executable(test_sim_growth growth/growth_test.cpp growth/hops_test.cpp growth/moves_test.cpp
+add_executable(test_sim_growth growth/dense_test.cpp growth/growth_test.cpp growth/hops_test.cpp growth/moves_test.cpp
                growth/reserves_test.cpp growth/steps_test.cpp)
 target_link_libraries(test_sim_growth PRIVATE sim_brains GTest::gtest_main)
 gtest_discover_tests(test_sim_growth DISCOVERY_MODE PRE_TEST)
@@ -20,7 +20,8 @@ target_compile_definitions(growth_bench PRIVATE JOIN_CURRENT_SYMBOL="${join_curr
 target_link_options(growth_bench PRIVATE LINKER:--wrap=${join_current})
 
 add_executable(test_sim_life_cycle life_cycle/life_cycle_test.cpp life_cycle/lone_seed_test.cpp life_cycle/site.cpp
-               cluster/scenario.cpp cluster/burst_scenario.cpp cluster/weather_scenario.cpp cluster/random_model.cpp)
+               cluster/scenario.cpp cluster/burst_scenario.cpp cluster/dense_scenario.cpp
+               cluster/weather_scenario.cpp cluster/random_model.cpp)
 target_link_libraries(test_sim_life_cycle PRIVATE sim_world node client GTest::gtest_main)
 gtest_discover_tests(test_sim_life_cycle DISCOVERY_MODE PRE_TEST)
 
@@ -81,6 +82,9 @@ add_test(NAME sim.moves COMMAND myelin_sim --seeds 20008003..20008032)
 add_test(NAME sim.moves_in_zones COMMAND myelin_sim --seeds 20008703..20008717)
 add_test(NAME sim.moves_with_learning_and_experiments COMMAND myelin_sim --seeds 20014003..20014017)
 add_test(NAME sim.moves_in_forks COMMAND myelin_sim --forks --seeds 20008000..20008007)
+add_test(NAME sim.dense_links COMMAND myelin_sim --seeds 30000000..30000019)
+add_test(NAME sim.dense_links_in_parts_with_experiments COMMAND myelin_sim --seeds 30003003..30003012)
+add_test(NAME sim.dense_links_in_forks COMMAND myelin_sim --forks --seeds 30000020..30000025)
 add_test(NAME sim.many_runs COMMAND myelin_sim --many-runs --seeds 0..39)
 add_test(NAME sim.many_runs_in_parts COMMAND myelin_sim --many-runs --seeds 1000..1009)
 add_test(NAME sim.zones COMMAND myelin_sim --seeds 700..739)

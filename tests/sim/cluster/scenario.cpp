@@ -6,6 +6,7 @@
 #include "model/load.h"
 #include "placement/placement.h"
 #include "sim/cluster/burst_scenario.h"
+#include "sim/cluster/dense_scenario.h"
 #include "sim/cluster/random_model.h"
 #include "sim/cluster/weather_scenario.h"
 #include "sim/cluster/zones.h"
@@ -147,6 +148,10 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
     scenario.model_file = with_own_cells(for_cells, scenario.model_file);
   if (Random for_steps(seed ^ 0x57e95U); has_steps(seed) && mode != Mode::kLate)
     scenario.model_file = with_steps(for_steps, scenario.model_file);
+  Random for_density(seed ^ 0xde95eU);
+  const bool dense = is_dense(seed) && mode != Mode::kLate && mode != Mode::kDrift;
+  if (dense)
+    scenario.model_file += dense_additions(for_density, parse_model(scenario.model_file), is_timed(mode));
   setup.lists_apart = for_lists.chance(0.9);
   setup.model = parse_model(scenario.model_file);
   Random for_parts(seed ^ 0x9a275U);
@@ -177,6 +182,8 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   if (mode == Mode::kStorm) setup.plan.departures = 1 + seed / 5 % 3;
   setup.plan.crowded = seed / 3 % 2 == 0;
   if (mirrored) mirror_under_relays(setup);
+  if (dense && !scenario.has_zones) spread_densely(for_density, setup);
+  if (dense && mode == Mode::kStorm && seed % 4 == 1) add_random_moves(seed, setup.options);
   if (mode == Mode::kDrift) crowd_two_nodes(random, setup);
   if (seed / 10'000'000 == 2 && mode == Mode::kStorm) add_random_moves(seed, setup.options);
   scenario.setup = std::make_shared<const Setup>(std::move(setup));
