@@ -53,7 +53,7 @@ def film(folder: Path, index: int, options: argparse.Namespace) -> tuple[int, in
     else:
         gap, samples = FRAME_TICKS, draw.integers(0, 256, (7, PIXELS))
     values = samples.astype(np.float32) + np.float32(0.5 if options.fractions else 0)
-    receipts = []
+    receipts: list[myelin.Receipt] = []
     with myelin.connect(folder) as run:
         run.wait_until_running()
         for tick in range(run.tick() + 100, options.ticks - QUIET_END, gap):
