@@ -6,6 +6,8 @@
 #define MYELIN_ENGINE_DOUBLES_INL_H
 #endif
 
+#include <cstring>
+
 #include "engine/series.h"
 #include "engine/simd-inl.h"
 
@@ -31,18 +33,61 @@ HWY_INLINE Doubles clamped(Doubles values, Doubles least, Doubles most) {
   return hn::Min(hn::Max(values, least), most);
 }
 
-#if HWY_TARGET <= HWY_AVX2
+// The lanes of Words fill two vectors of doubles, unless there is only one lane.
+using Halves = std::array<Doubles, kWidth / kDoubles>;
+inline constexpr hn::Rebind<std::int32_t, decltype(kDouble)> kHalfInts;
 
+#if HWY_TARGET == HWY_SCALAR
+
+HWY_INLINE Halves promoted(Words whole) { return {hn::PromoteTo(kDouble, hn::BitCast(kInt, whole))}; }
+HWY_INLINE Words demoted(const Halves& halves) { return hn::BitCast(kWord, hn::DemoteTo(kInt, halves[0])); }
+HWY_INLINE std::array<Words, 2> words_of(const Halves& halves) {
+  const auto bits = std::bit_cast<std::uint64_t>(hn::GetLane(halves[0]));
+  return {hn::Set(kWord, bits), hn::Set(kWord, bits >> 32U)};
+}
+
+#else
+
+HWY_INLINE Halves promoted(Words whole) {
+  const Ints ints = hn::BitCast(kInt, whole);
+  return {hn::PromoteTo(kDouble, hn::LowerHalf(ints)),
+          hn::PromoteTo(kDouble, hn::UpperHalf(kHalfInts, ints))};
+}
+HWY_INLINE Words demoted(const Halves& halves) {
+  return hn::BitCast(
+      kWord, hn::Combine(kInt, hn::DemoteTo(kHalfInts, halves[1]), hn::DemoteTo(kHalfInts, halves[0])));
+}
+// The low and the high 32 bits of each lane.
+HWY_INLINE std::array<Words, 2> words_of(const Halves& halves) {
+  const Words lower = hn::BitCast(kWord, halves[0]);
+  const Words upper = hn::BitCast(kWord, halves[1]);
+  return {hn::ConcatEven(kWord, upper, lower), hn::ConcatOdd(kWord, upper, lower)};
+}
+
+#endif
+
+// The eight bytes at each index.
 template <class Tag>
-HWY_INLINE hn::Vec<Tag> load_entries(Tag tag, const double* table, const std::int64_t* indices) {
+HWY_INLINE hn::Vec<Tag> load_entries(Tag tag, const void* table, const auto* indices) {
+  const auto entry = [&](std::size_t lane) MYELIN_INLINE {
+    double value = 0;
+    std::memcpy(&value, static_cast<const double*>(table) + indices[lane], sizeof value);
+    return value;
+  };
+#if HWY_TARGET == HWY_SCALAR
+  return hn::Set(tag, entry(0));
+#else
   if constexpr (hn::MaxLanes(Tag()) == 2) {
-    return {_mm_loadh_pd(_mm_load_sd(table + indices[0]), table + indices[1])};
+    return {_mm_set_pd(entry(1), entry(0))};
   } else {
     const hn::Half<Tag> half;
     return hn::Combine(tag, load_entries(half, table, indices + hn::MaxLanes(half)),
                        load_entries(half, table, indices));
   }
+#endif
 }
+
+#if HWY_TARGET <= HWY_AVX2
 
 // In less time than a gather.
 HWY_INLINE Doubles entries(const double* table, Longs indices) {

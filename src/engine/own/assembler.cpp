@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <set>
 
 namespace myelin::engine {
@@ -79,11 +80,26 @@ class Assembler {
     return node_of(id).op == Op::kVariable ? variables_.try_emplace(node_of(id).index, id).first->second : id;
   }
 
+  // For a choice between the two sides of its own comparison, as min(), max() and clip() make.
+  std::optional<Opcode> bound_in(NodeIndex id) const {
+    if (node_of(id).op != Op::kSelect) return std::nullopt;
+    const std::vector<NodeIndex>& choice = node_of(id).operands;
+    const equations::Node& test = node_of(choice[0]);
+    if (test.op != Op::kLess) return std::nullopt;
+    if (test.operands == std::vector{choice[1], choice[2]}) return Opcode::kAtMost;
+    if (test.operands == std::vector{choice[2], choice[1]}) return Opcode::kAtLeast;
+    return std::nullopt;
+  }
+  std::vector<NodeIndex> operands_of(NodeIndex id) const {
+    const std::vector<NodeIndex>& operands = node_of(id).operands;
+    return bound_in(id) ? std::vector{operands[2], operands[1]} : operands;
+  }
+
   void find_inputs(const std::vector<NodeIndex>& roots) {
     for (const NodeIndex id : roots) ++reads_left_[canonical(id)];
-    for (const NodeIndex id : graph_.needed_by(roots)) {
-      if (is_input(id)) continue;
-      for (const NodeIndex operand : node_of(id).operands) ++reads_left_[canonical(operand)];
+    for (const auto needed = graph_.needed_by(roots); const NodeIndex id : std::views::reverse(needed)) {
+      if (is_input(id) || !reads_left_.contains(id)) continue;
+      for (const NodeIndex operand : operands_of(id)) ++reads_left_[canonical(operand)];
     }
     for (const auto& [id, reads] : reads_left_) {
       if (!is_input(id)) continue;
@@ -99,7 +115,7 @@ class Assembler {
     const auto is_due = [&](NodeIndex id) { return !is_input(id) && !computed_.contains(id); };
     for (std::vector<NodeIndex> path{root}; is_due(root);) {
       std::optional<NodeIndex> earliest;
-      for (const NodeIndex operand : node_of(path.back()).operands) {
+      for (const NodeIndex operand : operands_of(path.back())) {
         if (is_due(operand)) earliest = std::min(operand, earliest.value_or(operand));
       }
       if (earliest) {
@@ -113,10 +129,12 @@ class Assembler {
   }
 
   void compute(NodeIndex id) {
-    std::vector<NodeIndex> operands = node_of(id).operands;
+    std::vector<NodeIndex> operands = operands_of(id);
     for (NodeIndex& operand : operands) operand = canonical(operand);
-    const bool swapped = operands.size() == 2 && operands[1] == accumulator_ && node_of(id).op != Op::kPower;
-    Instruction instruction{kOpcodes.at(node_of(id).op)[swapped ? 1 : 0]};
+    const Op op = node_of(id).op;
+    const bool swapped =
+        operands.size() == 2 && operands[1] == accumulator_ && op != Op::kPower && op != Op::kSelect;
+    Instruction instruction{bound_in(id).value_or(kOpcodes.at(op)[swapped ? 1 : 0])};
     if (swapped) std::swap(operands[0], operands[1]);
     if (instruction.opcode == Opcode::kSelect && is_plain_zero(node_of(operands[1]))) {
       instruction.opcode = Opcode::kZeroWhere;

@@ -243,6 +243,8 @@ HWY_NOINLINE bool interpret(std::span<const Instruction> code, std::uint32_t fir
       case kOr: MYELIN_OF_TWO(hn::Or(a, b)); break;
       case kPower: accumulator.raise(columns[operands[0]]); break;
       case kZeroWhere: MYELIN_OF_TWO(hn::IfThenZeroElse(b > hn::Zero(kTag), a)); break;
+      case kAtMost: MYELIN_OF_TWO(hn::IfThenElse(b < a, b, a)); break;
+      case kAtLeast: MYELIN_OF_TWO(hn::IfThenElse(a < b, b, a)); break;
       case kSelect: accumulator.select(columns[operands[0]], columns[operands[1]]); break;
       case kNegate: MYELIN_OF_ONE(hn::Xor(a, hn::Set(kTag, -0.0F))); break;
       case kAbs: MYELIN_OF_ONE(magnitude(a)); break;

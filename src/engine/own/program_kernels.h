@@ -30,6 +30,8 @@ enum class Opcode : std::uint8_t {
   kOr,
   kPower,
   kZeroWhere,
+  kAtMost,
+  kAtLeast,
   // The accumulator chooses between two columns.
   kSelect,
   // These have no operand.

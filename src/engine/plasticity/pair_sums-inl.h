@@ -14,43 +14,10 @@
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
-// The lanes of Words fill two vectors of doubles, unless there is only one lane.
-using Halves = std::array<Doubles, kWidth / kDoubles>;
-inline constexpr hn::Rebind<std::int32_t, decltype(kDouble)> kHalfInts;
-
 struct PairLanes {
   Doubles first;
   Doubles second;
 };
-
-#if HWY_TARGET == HWY_SCALAR
-
-HWY_INLINE Halves promoted(Words whole) { return {hn::PromoteTo(kDouble, hn::BitCast(kInt, whole))}; }
-HWY_INLINE Words demoted(const Halves& halves) { return hn::BitCast(kWord, hn::DemoteTo(kInt, halves[0])); }
-HWY_INLINE std::array<Words, 2> words_of(const Halves& halves) {
-  const auto bits = std::bit_cast<std::uint64_t>(hn::GetLane(halves[0]));
-  return {splat_word(bits), splat_word(bits >> 32U)};
-}
-
-#else
-
-HWY_INLINE Halves promoted(Words whole) {
-  const Ints ints = hn::BitCast(kInt, whole);
-  return {hn::PromoteTo(kDouble, hn::LowerHalf(ints)),
-          hn::PromoteTo(kDouble, hn::UpperHalf(kHalfInts, ints))};
-}
-HWY_INLINE Words demoted(const Halves& halves) {
-  return hn::BitCast(
-      kWord, hn::Combine(kInt, hn::DemoteTo(kHalfInts, halves[1]), hn::DemoteTo(kHalfInts, halves[0])));
-}
-// The low and the high 32 bits of each lane.
-HWY_INLINE std::array<Words, 2> words_of(const Halves& halves) {
-  const Words lower = hn::BitCast(kWord, halves[0]);
-  const Words upper = hn::BitCast(kWord, halves[1]);
-  return {hn::ConcatEven(kWord, upper, lower), hn::ConcatOdd(kWord, upper, lower)};
-}
-
-#endif
 
 // For each lane, the sum of the 16 bytes at `count` offsets, which lie kWidth apart.
 HWY_INLINE PairLanes sum_entries(const void* table, const std::uint32_t* offsets, std::size_t count = 1) {

@@ -28,23 +28,32 @@ void BandedSums::open(std::uint32_t band) {
 }
 
 bool BandedSums::add(const std::uint32_t* targets, std::span<const double> weights) {
-  std::array<std::uint32_t, kTileSlots> bands;
-  std::array<std::uint32_t, kTileSlots> sizes;
-  const bool finite = split_into_bands(weights, bands.data(), sizes.data());
+  BandedWeights split;
+  const bool finite = split_into_bands(weights, split);
+  const auto sums_of = [&](std::uint32_t band) {
+    if (sums_[band] == nullptr) [[unlikely]]
+      open(band);
+    return sums_[band];
+  };
+  const auto add_to = [&](std::uint32_t& sum, std::uint32_t size, std::size_t lane) {
+    if ((sum += size) <= INT32_MAX) [[likely]]
+      return;
+    sum &= INT32_MAX;
+    carries_[split.bands[lane]]->push_back(first_slot_ + targets[lane]);
+  };
+  if (split.bands.front() != 0) {
+    scatter(
+        weights.size(),
+        [&, sums = sums_of(split.bands.front())](std::size_t lane) { return sums + targets[lane]; },
+        [&](std::size_t lane, std::uint32_t* sum) { add_to(*sum, split.usual_sizes[lane], lane); });
+  }
   scatter(
-      weights.size(),
-      [&](std::size_t lane) {
-        const std::uint32_t band = bands[lane];
-        if (sums_[band] == nullptr) [[unlikely]]
-          open(band);
-        // No branch could foresee the weights that are 0.
-        return sums_[band] + (targets[lane] & -std::uint32_t{band != 0});
+      split.unusual_count,
+      [&](std::size_t index) {
+        return sums_of(split.bands[split.unusual[index]]) + targets[split.unusual[index]];
       },
-      [&](std::size_t lane, std::uint32_t* sum) {
-        if ((*sum += sizes[lane]) <= INT32_MAX) [[likely]]
-          return;
-        *sum &= INT32_MAX;
-        carries_[bands[lane]]->push_back(first_slot_ + targets[lane]);
+      [&](std::size_t index, std::uint32_t* sum) {
+        add_to(*sum, split.sizes[split.unusual[index]], split.unusual[index]);
       });
   return finite;
 }
@@ -102,126 +111,143 @@ void SynapseBatch::line_up(Tick tick) const {
     fill_lanes(&memory_.spans[lanes.first], lanes.size(), end - targets_.first_of(from));
     if (terms_.values.draws()) std::iota(&memory_.places[lanes.first], &memory_.places[lanes.last], place);
   }
-  if (terms_.modulator == nullptr) return;
-  if (terms_.modulator->has_one_channel()) return fill_lanes(memory_.rings.data(), size_, 0);
+  if (terms_.modulator == nullptr || terms_.modulator->has_one_channel()) return;
   for (std::uint32_t lane = 0; lane < size_; ++lane)
     memory_.rings[lane] = terms_.modulator->ring_of(first_slot_ + memory_.targets[lane]);
 }
 
-// Here and for the rounds, nothing but a value depends on what is gathered, so that many loads overlap.
 void SynapseBatch::read_targets(Tick tick, bool with_values) const {
-  const Word* const records = targets_.records();
-  const std::size_t words = targets_.record_words();
-  const std::uint32_t* const targets = memory_.targets.data();
-  std::uint32_t* const newest = memory_.linked.data();
-  std::uint32_t* const record_ages = ages(Side::kTarget);
-  const std::uint32_t last = targets_.first_of(tick) - 1;
-  for (std::size_t first = 0; first < size_; first += kTileSlots) {
-    const std::size_t end = std::min<std::size_t>(first + kTileSlots, size_);
-#pragma GCC unroll 4
-    for (std::size_t lane = first; lane < end; ++lane) {
-      const auto [spike, since] = records[targets[lane] * words].link;
-      newest[lane] = spike;
-      record_ages[lane] = static_cast<std::uint32_t>(tick) - since;
-      // One of the visit's own tick comes after it.
-      if (static_cast<std::int32_t>(last - spike) < 0) [[unlikely]]
-        newest[lane] = targets_.spikes()[(spike & targets_.last_place()) * targets_.spike_words()].link.spike;
-    }
-    for (std::uint32_t index = 0; with_values && index + 1 < words; ++index) {
-      if (!programs_.on_pre.reads_column(Side::kTarget, index)) continue;
-      double* const values = column(Side::kTarget, index);
-#pragma GCC unroll 4
-      for (std::size_t lane = first; lane < end; ++lane)
-        values[lane] = records[targets[lane] * words + 1 + index].value;
-    }
+  memory_.destinations.clear();
+  for (const std::uint32_t index : targets_.shown()) {
+    if (with_values) memory_.destinations.push_back(column(Side::kTarget, index));
   }
+  read_links(
+      targets_.records(), {memory_.targets.data(), size_},
+      {memory_.linked.data(), ages(Side::kTarget), memory_.destinations, static_cast<std::uint32_t>(tick)});
 }
 
 void SynapseBatch::find_rounds(Tick tick) const {
-  const Word* const spikes = targets_.spikes();
-  const std::size_t words = targets_.spike_words();
-  const std::uint32_t last_place = targets_.last_place();
   const std::uint32_t last = targets_.first_of(tick) - 1;
   std::uint32_t* const linked = memory_.linked.data();
+  // A spike of the visit's own tick comes after it.
+  skip_newer(targets_.spikes(), last, {linked, size_});
+  memory_.noted.resize(std::max(memory_.noted.size(), targets_.noted().size()));
   std::vector<std::uint32_t>& ends = memory_.round_ends;
   ends.assign(1, 0);
   for (std::uint32_t count = size_; count > 0;) {
     const std::uint32_t first = ends.back();
     for (Buffer<std::uint32_t>& member : memory_.missed) member.grow(first + count);
+    memory_.destinations.clear();
+    for (Buffer<double>& values : std::span(memory_.noted).first(targets_.noted().size())) {
+      values.grow(first + count);
+      memory_.destinations.push_back(&values[first]);
+    }
     LaneSpikes later{memory_.lanes.data(), nullptr, memory_.spans.data()};
     if (ends.size() > 1) later = memory_.missed_from(first - count);
     const LaneSpikes round = memory_.missed_from(first);
     count = keep_missed({later.lanes, linked, later.spans}, count, last, round);
     ends.push_back(first + count);
-    std::uint32_t* const spike_ages = memory_.spike_ages(first);
-#pragma GCC unroll 4
-    for (std::size_t index = 0; index < count; ++index) {
-      const auto [earlier, fired] = spikes[(round.spikes[index] & last_place) * words].link;
-      linked[index] = earlier;
-      spike_ages[index] = static_cast<std::uint32_t>(tick) - fired;
-    }
+    read_links(targets_.spikes(), {round.spikes, count},
+               {linked, memory_.spike_ages(first), memory_.destinations, static_cast<std::uint32_t>(tick)});
   }
 }
 
-[[gnu::always_inline]] inline void SynapseBatch::read(const RuleInput& input, NeuronRange indices, Tick tick,
-                                                      std::uint32_t repeat, const auto& lane_of,
-                                                      const auto& age_of, double* to) const {
-  const auto each = [&](const auto& value_of) __attribute__((always_inline)) {
-#pragma GCC unroll 4
-    for (std::size_t index = indices.first; index < indices.last; ++index)
-      to[index - indices.first] = value_of(lane_of(index), age_of(index));
+// Those of one tile of a program: of some lanes of a round, or of neighbouring lanes at the visit's end.
+class SynapseBatch::Events {
+ public:
+  static constexpr std::array<std::uint32_t, kTileSlots> kZeros{};
+
+  Events(Tick end, std::uint32_t count_of_repeat) : tick(end), repeat(count_of_repeat) {}
+
+  // `lanes` and `ages` are by index, and null at the visit's end.
+  void move_to(NeuronRange indices, const std::uint32_t* lanes, const std::uint32_t* ages) {
+    if (count > 0 && indices.first == first_) return;
+    first_ = indices.first;
+    count = indices.size();
+    lanes_ = lanes == nullptr ? nullptr : lanes + first_;
+    own_ages = ages == nullptr ? kZeros.data() : ages + first_;
+    gathered_ = 0;
+  }
+  // For each event, from an array by lane.
+  const std::uint32_t* words(const std::uint32_t* by_lane) {
+    if (lanes_ == nullptr) return by_lane + first_;
+    const auto known = std::find(sources_.begin(), sources_.begin() + gathered_, by_lane);
+    std::uint32_t* const to = copies_.at(known - sources_.begin()).data();
+    if (known != sources_.begin() + gathered_) return to;
+    sources_[gathered_++] = by_lane;
+    const std::span lanes(lanes_, count);
+#pragma GCC unroll 8
+    for (std::size_t index = 0; index < lanes.size(); ++index) to[index] = by_lane[lanes[index]];
+    return to;
+  }
+  void read(const double* by_lane, double* to) const {
+    lanes_ == nullptr ? void(std::copy_n(by_lane + first_, count, to))
+                      : look_up_lanes(by_lane, {lanes_, count}, to);
+  }
+
+  const Tick tick;  // at which the visit ends
+  const std::uint32_t repeat;
+  std::uint32_t count = 0;
+  const std::uint32_t* own_ages = nullptr;
+
+ private:
+  static constexpr std::size_t kMostArrays = 4;  // two sides' ages, rings and places
+
+  std::uint32_t first_ = 0;
+  const std::uint32_t* lanes_ = nullptr;
+  std::size_t gathered_ = 0;
+  std::array<const std::uint32_t*, kMostArrays> sources_{};
+  std::array<std::array<std::uint32_t, kTileSlots>, kMostArrays> copies_;
+};
+
+void SynapseBatch::read(const RuleInput& input, Events& events, double* to) const {
+  const std::uint32_t* const zeros = Events::kZeros.data();
+  const LevelHistory* const modulator = terms_.modulator;
+  const auto from_ring = [&](const double* ring, const std::uint32_t* ring_ages) {
+    const std::uint32_t* const rings =
+        modulator->has_one_channel() ? zeros : events.words(memory_.rings.data());
+    look_up_lanes(ring,
+                  {static_cast<std::uint32_t>(events.tick), zeros, ring_ages, modulator->last_place(), rings},
+                  events.count, to);
   };
-  const auto from_ring = [&](const double* ring, const auto& ring_age) __attribute__((always_inline)) {
-    each([&, rings = memory_.rings.data(), last = terms_.modulator->last_place()](std::uint32_t lane,
-                                                                                  std::uint32_t age) {
-      return ring[rings[lane] + ((static_cast<std::uint32_t>(tick) - ring_age(lane, age)) & last)];
-    });
-  };
-  const std::uint32_t* const side_ages = ages(input.side);
-  const auto of_event = [](std::uint32_t /*lane*/, std::uint32_t age) { return age; };
   switch (input.kind) {
     using enum RuleInput::Kind;
     case kValue:
-      return each([values = column(input.side, input.index)](std::uint32_t lane, std::uint32_t /*age*/) {
-        return values[lane];
-      });
-    case kFactor:
-      return each([&, table = input.table](std::uint32_t lane, std::uint32_t age) {
-        return table[side_ages[lane] - age];
-      });
+      return events.read(column(input.side, input.index), to);
+    case kFactor: {
+      const std::uint32_t* const stored = events.words(ages(input.side));
+      if (events.own_ages == zeros) return look_up_lanes(input.table, {stored, events.count}, to);
+      return look_up_lanes(input.table, {0, stored, events.own_ages, UINT32_MAX, zeros}, events.count, to);
+    }
     case kTime:
-      return each([&](std::uint32_t /*lane*/, std::uint32_t age) { return terms_.rule.time_of(tick - age); });
+      for (const std::uint32_t age : std::span(events.own_ages, events.count))
+        *to++ = terms_.rule.time_of(events.tick - age);
+      return;
     case kLevel:
-      return from_ring(terms_.modulator->levels(), of_event);
+      return from_ring(modulator->levels(), events.own_ages);
     case kIntegral:
-      return from_ring(terms_.modulator->integral(input.index, terms_.learns), of_event);
+      return from_ring(modulator->integral(input.index, terms_.learns), events.own_ages);
     case kEarlierIntegral:
-      return from_ring(terms_.modulator->integral(input.index, terms_.learns),
-                       [&](std::uint32_t lane, std::uint32_t /*age*/) { return side_ages[lane]; });
+      return from_ring(modulator->integral(input.index, terms_.learns), events.words(ages(input.side)));
     case kDraw:
-      return each([&](std::uint32_t lane, std::uint32_t age) {
-        return terms_.values.draw(memory_.places[lane], tick - age, input.index, repeat);
-      });
+      for (const std::uint32_t* place = events.words(memory_.places.data());
+           const std::uint32_t age : std::span(events.own_ages, events.count))
+        *to++ = terms_.values.draw(*place++, events.tick - age, input.index, events.repeat);
   }
 }
 
 void SynapseBatch::replay(NeuronRange round, Tick tick) const {
-  const std::size_t words = targets_.spike_words();
-  const std::uint32_t last_place = targets_.last_place();
   const LaneSpikes missed = memory_.missed_from(round.first);
   const std::uint32_t* const spike_ages = memory_.spike_ages(round.first);
+  Events events(tick, 0);
   programs_.on_post.run(
       round.size(),
       [&](const RuleInput& input, NeuronRange indices, double* to) {
-        if (input.side != Side::kTarget) {
-          return read(
-              input, indices, tick, 0, [=](std::size_t index) { return missed.lanes[index]; },
-              [=](std::size_t index) { return spike_ages[index]; }, to);
-        }
-        const Word* const values = targets_.spikes() + targets_.word_of(input.index);
-#pragma GCC unroll 4
-        for (std::size_t index = indices.first; index < indices.last; ++index)
-          *to++ = values[(missed.spikes[index] & last_place) * words].value;
+        events.move_to(indices, missed.lanes, spike_ages);
+        if (input.side != Side::kTarget) return read(input, events, to);
+        const std::vector<std::uint32_t>& noted = targets_.noted();
+        const Buffer<double>& values = memory_.noted[std::ranges::find(noted, input.index) - noted.begin()];
+        std::copy_n(&values[round.first + indices.first], indices.size(), to);
       },
       [&](std::uint32_t changed, NeuronRange indices, const double* from) {
         scatter(
@@ -238,14 +264,12 @@ void SynapseBatch::replay(NeuronRange round, Tick tick) const {
 
 void SynapseBatch::run_at_end(const RuleProgram& program, Tick tick, std::uint32_t repeat,
                               BandedSums* sums) const {
+  Events events(tick, repeat);
   program.run(
       size_,
       [&](const RuleInput& input, NeuronRange lanes, double* to) {
-        if (input.kind == RuleInput::Kind::kValue) {
-          std::copy_n(column(input.side, input.index) + lanes.first, lanes.size(), to);
-        } else {
-          read(input, lanes, tick, repeat, std::identity(), [](std::size_t /*lane*/) { return 0U; }, to);
-        }
+        events.move_to(lanes, nullptr, nullptr);
+        read(input, events, to);
       },
       [&](std::uint32_t changed, NeuronRange lanes, const double* from) {
         if (changed != RuleProgram::kSent) {

@@ -28,8 +28,7 @@ class BandedSums {
   void open(std::uint32_t band);
 
   const ChangingProjection::SumsOfBand& sums_of_;
-  std::uint32_t nothing_ = 0;
-  std::array<std::uint32_t*, kWeightBands> sums_{&nothing_};
+  std::array<std::uint32_t*, kWeightBands> sums_{};
   std::array<std::vector<std::uint32_t>*, kWeightBands> carries_{};
   std::uint32_t first_slot_ = 0;
 };
@@ -66,9 +65,9 @@ class SynapseBatch {
   void clear();
 
  private:
-  using Word = TargetSpikes::Word;
   static constexpr std::size_t kStride = kCapacity + kLanes;
 
+  class Events;
   struct Piece {
     RowVisit visit;
     std::uint32_t place;
@@ -94,7 +93,9 @@ class SynapseBatch {
     Buffer<std::uint32_t> linked{kStride};  // spikes that records or later spikes lead to
     // Round after round, the last first: the members of LaneSpikes, and the spikes' ages.
     std::array<Buffer<std::uint32_t>, 4> missed;
+    std::vector<Buffer<double>> noted;  // likewise, by the place of the value in a spike
     std::vector<std::uint32_t> round_ends;
+    std::vector<double*> destinations;  // of read_links()
   };
 
   double* column(Side side, std::uint32_t index) const {
@@ -106,9 +107,7 @@ class SynapseBatch {
   void read_targets(Tick tick, bool with_values) const;
   void find_rounds(Tick tick) const;
   void replay(NeuronRange round, Tick tick) const;
-  // For an event of lane_of(index) that is age_of(index) ticks before `tick`.
-  void read(const RuleInput& input, NeuronRange indices, Tick tick, std::uint32_t repeat, const auto& lane_of,
-            const auto& age_of, double* to) const;
+  void read(const RuleInput& input, Events& events, double* to) const;
   void run_at_end(const RuleProgram& program, Tick tick, std::uint32_t repeat, BandedSums* sums) const;
 
   const Terms& terms_;

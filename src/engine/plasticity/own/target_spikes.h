@@ -3,20 +3,13 @@
 // Numbers and ticks have 32 bits here, and wrap round.
 #pragma once
 
+#include "engine/plasticity/own/lane_kernels.h"
 #include "engine/plasticity/own/own_rule.h"
 
 namespace myelin::engine {
 
 class TargetSpikes {
  public:
-  // A target's record and a spike's each begin with a link, and go on with values.
-  union Word {
-    struct Link {
-      std::uint32_t spike;  // the target's newest, or the one before this spike
-      std::uint32_t tick;   // of the values
-    } link;
-    double value;
-  };
   struct State {
     // By own target.
     std::vector<std::uint16_t> ages;
@@ -35,15 +28,12 @@ class TargetSpikes {
 
   // The number of the first spike of a recent tick, or of the one after the last that was added.
   std::uint32_t first_of(Tick tick) const { return firsts_[tick & (firsts_.size() - 1)]; }
-  std::size_t record_words() const { return record_words_; }
-  const Word* records() const { return records_.data(); }  // from the strip's first slot on
+  // By slot, from the strip's first on, with the values that on_pre reads.
+  LinkTable records() const { return {records_.data(), UINT32_MAX, record_words()}; }
+  const std::vector<std::uint32_t>& shown() const { return shown_; }
   // A ring by number. A spike has its target's values just before it, of the columns that on_post reads.
-  const Word* spikes() const { return spikes_.data(); }
-  std::uint32_t last_place() const { return places_ - 1; }
-  std::size_t spike_words() const { return 1 + noted_.size(); }
-  std::size_t word_of(std::uint32_t column) const {
-    return 1 + (std::ranges::find(noted_, column) - noted_.begin());
-  }
+  LinkTable spikes() const { return {spikes_.data(), last_place(), spike_words()}; }
+  const std::vector<std::uint32_t>& noted() const { return noted_; }
 
   // Fetches the records, and the spikes from a tick on, which come many times faster in order.
   void warm(Tick from, Tick to) const;
@@ -53,25 +43,33 @@ class TargetSpikes {
   void load(const State& saved, Tick tick, Tick start);
 
  private:
+  using Word = LinkTable::Word;
+
+  std::uint32_t record_words() const { return 1 + shown_.size(); }
+  std::uint32_t spike_words() const { return 1 + noted_.size(); }
+  std::uint32_t last_place() const { return places_ - 1; }
   std::size_t place_of(std::size_t target) const {
-    return (own_slots_.first - first_slot_ + target - own_.first) * record_words_;
+    return (own_slots_.first - first_slot_ + target - own_.first) * record_words();
   }
+  double* values_of(std::size_t target) { return values_.data() + (target - own_.first) * width_; }
+  void set_values(std::size_t target, std::uint32_t tick, const double* values);
   Word* own_record(std::size_t target) { return &records_[place_of(target)]; }
   std::span<const std::uint32_t> fired_in(Tick tick) { return feed_.fired_among(tick, own_); }
-  Word* spike(std::uint32_t number) { return &spikes_[(number & last_place()) * spike_words()]; }
+  Word* spike(std::uint32_t number) { return &spikes_[std::size_t{number & last_place()} * spike_words()]; }
   void link(Tick tick, std::span<const std::uint32_t> fired);
   void line_up(std::span<const std::uint32_t> targets, Tick tick);
   std::uint32_t advance(std::span<const std::uint32_t> targets, const RuleProgram& program, Tick tick);
 
   const OwnRule& rule_;
   const std::size_t width_;
-  const std::size_t record_words_;
   const std::uint32_t first_slot_;
   const NeuronRange own_slots_;
-  const NeuronRange own_;             // the same as targets, which count from the first own one of all strips
-  std::vector<std::uint32_t> noted_;  // the columns that spikes have
+  const NeuronRange own_;  // the same as targets, which count from the first own one of all strips
+  const std::vector<std::uint32_t> shown_;  // the columns that records have a copy of
+  const std::vector<std::uint32_t> noted_;  // and those that spikes have
   SpikeFeed feed_;
   NeuronLanes lanes_;
+  std::vector<double> values_;  // by own target, and then by column
   Buffer<Word> records_;
   std::uint32_t places_ = kLanes;
   Buffer<Word> spikes_;
