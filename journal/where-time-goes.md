@@ -124,3 +124,9 @@ One short run of each lever only shows a direction. 0.3.0 had no late tick in bo
 A module's tick took 1.02 ms of thread time in 0.3.0 and 1.03 now, in the two runs under the profiler. On one node, the adding loop had 32,000 samples and now 31,100, and drawing rose from 8,000 to 9,700.
 `engine_bench` on `region`, twice on each of four of those machines, took a median of 0.49 s a second in 0.3.0, 0.45 now, and 0.48 with the decoding spread among the adds. With seven at once it took 0.60, 0.54 and 0.62. Single runs differed by more than that.
 So the gain of 0.84 on Zen 3 and Ice Lake shrinks on the cores that the main job runs on, and is gone inside a node, where seven threads share each module.
+
+## The next questions for separate machines
+
+4. What does the [streamed kernel](a-tick-inside-a-node.md) gain in the full `lab`, and which loops does the plan still cut?
+5. What do the short spells consist of, tick by tick, and what bounds the rate at which lost time comes back?
+6. What do quicker moves and each of the controller's levers gain there?

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "base/parallel.h"
+#include "engine/band_claims.h"
 #include "engine/learnt_state.h"
 #include "model/wiring.h"
 
@@ -94,6 +95,11 @@ class Engine {
   virtual std::size_t proceed() = 0;
   // Each slice goes through its ticks in order, whatever the others do.
   virtual void advance(Tick tick, std::size_t slice) = 0;
+  // If this is true, any number of threads may do the next instead, as a *hedge* against each other's stalls.
+  virtual bool allows_hedges() const = 0;
+  // True for the one call that ends the slice's tick. The others may return long after that has closed. Until
+  // they have, no tick may be opened unless it may overlap, and nothing may be stepped or loaded.
+  virtual bool advance_hedged(Tick tick, std::size_t slice, engine::BandClaims& claims) = 0;
   // Once the slices that send have done an open tick: their spikes, ascending.
   virtual void gather_sent(Tick tick, std::vector<NeuronId>& fired) const = 0;
   // Once all have done tick().

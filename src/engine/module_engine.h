@@ -37,6 +37,8 @@ class ModuleEngine final : public Engine {
   void work(std::size_t piece) override;
   std::size_t proceed() override;
   void advance(Tick tick, std::size_t slice) override;
+  bool allows_hedges() const override { return overlaps_usually() && delivery_.allows_hedges(); }
+  bool advance_hedged(Tick tick, std::size_t slice, BandClaims& claims) override;
   void gather_sent(Tick tick, std::vector<NeuronId>& fired) const override { gather(tick, true, fired); }
   void close(TickOutput& output) override;
   void relearn(const Intake& intake, std::span<const NeuronId> fired, Parallel& parallel) override;
@@ -89,7 +91,11 @@ class ModuleEngine final : public Engine {
   std::size_t open_round(const Intake& intake, unsigned threads);
   std::size_t proceed_in_round();
   std::size_t pieces_or_slices(std::size_t pieces);
-  void advance(Tick tick, Slice& slice, NeuronRange together, Workspace& workspace);
+  bool overlaps_usually() const {
+    return steps_ == 1 && !hears_own_last_tick_ && learning_.empty() && !fresh_input_;
+  }
+  bool advance(Tick tick, Slice& slice, NeuronRange together, Workspace& workspace,
+               BandClaims* claims = nullptr);
   void advance_round(Slice& slice);
   NeuronRange band_at(const Slice& slice, std::uint32_t slot) const {
     return overlap(slice.slots, layout_.rest_of_band(slot));

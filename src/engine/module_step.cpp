@@ -102,8 +102,7 @@ void ModuleEngine::relearn(const Intake& intake, std::span<const NeuronId> fired
 // Slices read sensors' currents from a copy, and all else that samples change from the one place.
 // With several steps they read the histories.
 bool ModuleEngine::may_overlap(const Intake& intake) const {
-  return steps_ == 1 && !hears_own_last_tick_ && learning_.empty() && !fresh_input_ &&
-         !projection_changes_.delivers() && !source_sensors_.acts_on(intake.samples) &&
+  return overlaps_usually() && !projection_changes_.delivers() && !source_sensors_.acts_on(intake.samples) &&
          !interventions_.acts_on(intake.samples) && !brings_reset(intake);
 }
 
@@ -207,24 +206,46 @@ void ModuleEngine::advance(Tick tick, std::size_t slice) {
   advance(tick, slices_[slice], slices_[slice].slots, Workspace::afresh());
 }
 
-// For a tick of one step. `together` are the slots that this use of the workspace goes through.
-void ModuleEngine::advance(Tick tick, Slice& slice, NeuronRange together, Workspace& workspace) {
+bool ModuleEngine::advance_hedged(Tick tick, std::size_t slice, BandClaims& claims) {
+  return advance(tick, slices_[slice], slices_[slice].slots, Workspace::afresh(), &claims);
+}
+
+// For a tick of one step. `together` are the slots that this use of the workspace goes through. Until a band
+// is claimed, the tick may be long closed, and only what is held or never changes may be read.
+bool ModuleEngine::advance(Tick tick, Slice& slice, NeuronRange together, Workspace& workspace,
+                           BandClaims* claims) {
   const FloatMode mode;
+  const Delivery::Hold rows(delivery_, tick);
+  const std::optional<std::uint32_t> joined = claims != nullptr ? claims->free_band(tick) : 0;
+  if (!joined) return false;
+  NeuronRange band = is_empty(slice.slots) ? slice.slots : band_at(slice, slice.slots.first);
+  for (std::uint32_t index = 0; index < *joined; ++index) band = band_at(slice, band.last);
   Harvest& harvest = slice.harvests[tick % 2];
-  harvest.fired.clear();
-  harvest.events = 0;
-  fire_sources(tick, slice, workspace, harvest.fired);
-  const bool sums_come_last = cells_take_input_ && learning_.empty() && !projection_changes_.delivers();
-  for (std::uint32_t slot = slice.slots.first; slot < slice.slots.last; slot = band_at(slice, slot).last) {
-    const NeuronRange band = band_at(slice, slot);
-    Upcoming upcoming = state_of(band);
+  for (std::uint32_t index = *joined;; ++index, band = band_at(slice, band.last)) {
+    std::uint64_t events = 0;
+    if (!is_empty(band)) {
+      Upcoming upcoming = state_of(band);
+      events = delivery_.sum_band(rows, together, band, index > 0 && index == *joined, workspace.delivery,
+                                  upcoming);
+    }
+    if (claims != nullptr && !claims->claim(tick, index)) return false;
+    if (index == 0) {
+      harvest.fired.clear();
+      harvest.events = 0;
+      fire_sources(tick, slice, workspace, harvest.fired);
+    }
+    if (is_empty(band)) break;
+    harvest.events += events;
+    const bool sums_come_last = cells_take_input_ && learning_.empty() && !projection_changes_.delivers();
     LastInput last;
-    harvest.events += delivery_.deliver(tick, together, band, workspace.delivery, upcoming, state_,
-                                        sums_come_last ? &last : nullptr);
+    delivery_.fold_band(tick, band, workspace.delivery, state_, sums_come_last ? &last : nullptr);
     advance_band(tick, slice, band, workspace, harvest.fired, last);
+    if (band.last == slice.slots.last) break;
+    if (claims != nullptr) claims->offer(tick, index + 1);
   }
   interventions_.silence(tick, harvest.fired);
   learning_.close(slice.slots, harvest.fired);
+  return true;
 }
 
 void ModuleEngine::advance_round(Slice& slice) {

@@ -30,6 +30,8 @@ class TickWorker {
   virtual bool take() = 0;
   // Whether that is likely to be sooner than it could fall asleep and wake.
   virtual bool expects_task() const { return false; }
+  // When it should look again even if nobody wakes it, unless another thread has such an alarm.
+  virtual Nanos alarm() const { return kNever; }
   virtual void work() = 0;
   // Lets other threads see what the task has given.
   virtual void finish() = 0;

@@ -20,6 +20,10 @@ constexpr std::int64_t kUnhurriedLoyalty = 40;
 // journal/stages-of-a-large-module.md.
 constexpr double kDominantShare = 0.6;
 constexpr std::int64_t kOpeningLead = 3;
+// A hedge may be for nothing, so it waits for a thread that has nothing else to do.
+constexpr std::int64_t kRankOfHedges = INT64_MAX - 1;
+// Beyond one and a half times its usual cost. Most stalls last a millisecond or more.
+constexpr Nanos kSliceGrace = 100 * kMicrosecond;
 // A smaller part of a tick is not worth a thread that spins between its rounds.
 constexpr Nanos kWorthAHelper = 40 * kMicrosecond;
 
@@ -34,6 +38,7 @@ Pipeline::Pipeline(TickContext& context, ModuleId module, std::shared_ptr<Steppe
       output_(std::move(output)),
       has_helpers_(context.run->nodes[context.self].threads > 1),
       dominates_(has_helpers_ && stepper_->share() >= kDominantShare),
+      allows_hedges_(stepper_->engine().allows_hedges()),
       slices_(stepper_->engine().slices()),
       block_end_(round_down(stepper_->tick(), kBlockTicks) + kBlockTicks) {
   if (const auto begun = std::exchange(stepper_->block, nullptr)) timekeeper_.take_times(*begun);
@@ -52,7 +57,7 @@ std::shared_ptr<Stepper> Pipeline::halt() {
   halted_ = true;
   const Tick tick = closing_.tick();
   if (!front_.take(tick)) return nullptr;
-  if (closing_.free_at()) return std::move(stepper_);
+  if (closing_.free_at() && in_slices_ == 0) return std::move(stepper_);
   front_.release(tick);
   return nullptr;
 }
@@ -89,6 +94,7 @@ std::optional<Task> Pipeline::task_at_front(Tick tick, Nanos now) {
   if (tick == block_end_) return Task{this, Kind::kCloseBlock, tick, 0, cost};
   if (saves) return Task{this, Kind::kSaveMidway, tick, 0, cost};
   if (tick < limit && has_input(tick)) {
+    if ((whole || tick == begins_alone_) && in_slices_ > 0) return std::nullopt;
     if (ready_tick_ < tick) {
       ready_at_ = now;
       ready_tick_ = tick;
@@ -120,6 +126,18 @@ void Pipeline::help(unsigned thread, const std::function<std::int64_t()>& others
   });
 }
 
+void Pipeline::offer_hedge(std::size_t index, Nanos cost, Choice& choice) {
+  const Slice& slice = slices_[index];
+  const std::optional<Tick> tick = slice.stage.taken_at();
+  if (!tick || !slice.claims.free_band(*tick)) return;
+  const Nanos overdue = slice.joined + 3 * tick_cost() / (2 * std::ssize(slices_)) + kSliceGrace;
+  if (overdue <= choice.now) {
+    choice.offer({this, Kind::kHedge, *tick, index, cost}, kRankOfHedges);
+  } else if (front_.tick() < limit) {  // or the pacer will have a look
+    choice.hedge_at = std::min(choice.hedge_at, overdue);
+  }
+}
+
 void Pipeline::offer(Choice& choice) {
   if (crew_ && crew_->vacancies() > 0) choice.offer({this, Kind::kHelp}, rank_of_help(), 0);
   const bool hurries = !crew_ && dominates_ && tick_cost() > 2 * kShortTask;
@@ -135,8 +153,11 @@ void Pipeline::offer(Choice& choice) {
   if (closing_.tick() < opened) {
     const Nanos cost = std::clamp<Nanos>(tick_cost() / std::ssize(slices_), 1, kShortTask);
     for (std::size_t index = 0; const Slice& slice : slices_) {
-      if (const auto tick = slice.stage.free_at(); tick && *tick < opened)
+      if (const auto tick = slice.stage.free_at(); !tick) {
+        offer_hedge(index, cost, choice);
+      } else if (*tick < opened) {
         offer({this, Kind::kSlice, *tick, index, cost}, slice.sends, slice.thread == choice.thread);
+      }
       ++index;
     }
   }
@@ -154,16 +175,30 @@ void Pipeline::offer(Choice& choice) {
   }
 }
 
+bool Pipeline::take_slice(const Task& task, unsigned thread) {
+  Slice& slice = slices_[task.index];
+  if (task.kind == Kind::kSlice) {
+    if (!slice.stage.take(task.tick)) return false;
+    ++in_slices_;
+    slice.thread.store(thread, std::memory_order_relaxed);
+    slice.joined = task.began;
+    if (allows_hedges_) slice.claims.offer(task.tick, 0);
+    return true;
+  }
+  if (slice.joined.exchange(task.began) + kSliceGrace > task.began) return false;
+  // It must count before it sees the tick open, or the stepper could be given up in between.
+  ++in_slices_;
+  if (slice.stage.taken_at() == task.tick) return true;
+  --in_slices_;
+  return false;
+}
+
 bool Pipeline::take(Task& task, unsigned thread) {
   task.began = context_.host->now();
   task.stop = task.tick;
   if (task.kind == Kind::kHelp) return true;
   if (task.kind == Kind::kEncodeBlock) return has_block_to_encode_.exchange(false);
-  if (task.kind == Kind::kSlice) {
-    if (!slices_[task.index].stage.take(task.tick)) return false;
-    slices_[task.index].thread.store(thread, std::memory_order_relaxed);
-    return true;
-  }
+  if (task.is_slice()) return take_slice(task, thread);
   if (task.kind == Kind::kPiece) {
     const std::optional<std::uint32_t> piece = pieces_.take(thread);
     if (!piece) return false;
@@ -223,8 +258,9 @@ void Pipeline::work(Task& task, const RunView& view) {
   if (failure.empty()) return;
   halted_ = true;
   Tick tick = kMaxTick;
-  if (task.kind == Kind::kSlice) {
+  if (task.is_slice()) {
     tick = task.tick;
+    task.stop = tick + 1;
     for (Tick known = failing_; tick < known && !failing_.compare_exchange_weak(known, tick);) {
     }
   } else {
@@ -246,6 +282,15 @@ void Pipeline::run_whole(const Task& task) {
   times_[task.tick % 2].thread_time += crew_->end();
 }
 
+// Says whether this thread has ended the slice's tick.
+bool Pipeline::advance(const Task& task) {
+  if (task.tick >= failing_) return true;
+  Engine& engine = stepper_->engine();
+  if (allows_hedges_) return engine.advance_hedged(task.tick, task.index, slices_[task.index].claims);
+  engine.advance(task.tick, task.index);
+  return true;
+}
+
 void Pipeline::compute(Task& task, const RunView& view) {
   switch (task.kind) {
     case Kind::kWhole: {
@@ -256,7 +301,7 @@ void Pipeline::compute(Task& task, const RunView& view) {
     }
     case Kind::kOpen:
       if (take_intake(task.tick, task.tick + 1) == task.tick) return;
-      if (const auto pieces = stepper_->open(task.tick, closing_.tick() < task.tick)) {
+      if (const auto pieces = stepper_->open(task.tick, closing_.tick() < task.tick || in_slices_ > 0)) {
         begin_timing(task);
         task.pieces = *pieces;
         ++task.stop;
@@ -267,7 +312,8 @@ void Pipeline::compute(Task& task, const RunView& view) {
     case Kind::kPiece:
       return stepper_->engine().work(task.index);
     case Kind::kSlice:
-      if (task.tick < failing_) stepper_->engine().advance(task.tick, task.index);
+    case Kind::kHedge:
+      if (advance(task)) ++task.stop;
       return;
     case Kind::kCloseBlock:
       for (Bytes& room : checkpoint_rooms_->take()) stepper_->rooms.push_back(std::move(room));
@@ -290,12 +336,17 @@ void Pipeline::compute(Task& task, const RunView& view) {
   }
 }
 
+bool Pipeline::finish_slice(const Task& task, const RunView& view) {
+  --in_slices_;
+  if (task.stop == task.tick) return false;
+  times_[task.tick % 2].thread_time += context_.host->now() - task.began;
+  return slices_[task.index].stage.pass(task.tick) && settle(view);
+}
+
 bool Pipeline::finish(Task& task, const RunView& view) {
-  if (task.kind == Kind::kSlice || task.stop > task.tick)
-    times_[task.tick % 2].thread_time += context_.host->now() - task.began;
-  if (task.kind == Kind::kSlice) {
-    slices_[task.index].stage.release(task.tick + 1);
-  } else if (task.kind == Kind::kEncodeBlock) {
+  if (task.is_slice()) return finish_slice(task, view);
+  if (task.stop > task.tick) times_[task.tick % 2].thread_time += context_.host->now() - task.began;
+  if (task.kind == Kind::kEncodeBlock) {
     hand_back_block();
     closing_.release(closing_.tick());
   } else if (task.kind != Kind::kPiece || pieces_.finish_one()) {

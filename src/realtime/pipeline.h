@@ -9,6 +9,9 @@
 // must they all meet, for the digest of the state. A large module's block is encoded beside its next two
 // ticks.
 //
+// A slice that is overdue has probably lost its core. An idle thread then *hedges* it: it sums the same band,
+// and whichever is done first goes on.
+//
 // A tick of several rounds is one task too, whatever it costs. Other threads help with it in a Crew.
 #pragma once
 
@@ -30,12 +33,15 @@ struct Task {
     kOpen,
     kPiece,
     kSlice,
+    kHedge,
     kCloseBlock,
     kEncodeBlock,
     kCutStub,
     kSaveMidway,
     kHelp
   };
+  bool is_slice() const { return kind == Kind::kSlice || kind == Kind::kHedge; }
+
   Pipeline* pipeline = nullptr;
   Kind kind = Kind::kWhole;
   Tick tick = 0;
@@ -43,7 +49,7 @@ struct Task {
   Nanos cost = kShortTask;  // or less, if it is known to be
   // Once it is under way.
   Nanos began = 0;
-  Tick stop = 0;  // how far it has come
+  Tick stop = 0;  // how far it has come; for a slice, only if this thread ended its tick
   std::size_t pieces = 0;
   bool encodes_later = false;
 };
@@ -61,7 +67,8 @@ struct Choice {
   Task best;
   std::int64_t rank = INT64_MAX;
   Nanos work = 0;
-  bool more_soon = false;  // as soon as those under way have ended
+  bool more_soon = false;   // as soon as those under way have ended
+  Nanos hedge_at = kNever;  // when a slice that holds its module up will be overdue
 };
 
 class Pipeline {
@@ -107,6 +114,10 @@ class Pipeline {
   class Stage {
    public:
     Tick tick() const { return state_ >> 1; }
+    std::optional<Tick> taken_at() const {
+      const Tick state = state_;
+      return state % 2 != 0 ? std::optional(state >> 1) : std::nullopt;
+    }
     std::optional<Tick> free_at() const {
       const Tick state = state_;
       return state % 2 == 0 ? std::optional(state / 2) : std::nullopt;
@@ -116,18 +127,29 @@ class Pipeline {
       return state_.compare_exchange_strong(free, 2 * tick + 1);
     }
     void release(Tick tick) { state_ = 2 * tick; }
+    // Releases it for the next tick, unless another thread has.
+    bool pass(Tick tick) {
+      Tick taken = 2 * tick + 1;
+      return state_.compare_exchange_strong(taken, taken + 1);
+    }
 
    private:
     std::atomic<Tick> state_ = 0;
   };
   struct Slice {
     Stage stage;
+    engine::BandClaims claims;
     std::atomic<unsigned> thread = 0;  // that has its neurons in cache
+    std::atomic<Nanos> joined = 0;     // when a thread last began on it
     bool sends = false;
   };
 
   std::optional<Task> task_at_front(Tick tick, Nanos now);
   std::int64_t rank_of_help() const;
+  void offer_hedge(std::size_t index, Nanos cost, Choice& choice);
+  bool take_slice(const Task& task, unsigned thread);
+  bool advance(const Task& task);
+  bool finish_slice(const Task& task, const RunView& view);
   void run_whole(const Task& task);
   std::int64_t rank_of_giving_way(Tick tick) const;
   bool has_input(Tick tick);
@@ -148,6 +170,7 @@ class Pipeline {
   const std::shared_ptr<RunnerOutput> output_;
   const bool has_helpers_;
   const bool dominates_;  // its node
+  const bool allows_hedges_;
   bool sends_ = false;
   std::unique_ptr<Crew> crew_;
   std::vector<Slice> slices_;
@@ -157,6 +180,8 @@ class Pipeline {
   Stage sending_;
   Stage closing_;  // which is also held until a block is encoded
   PiecePool pieces_{context_.run->nodes[context_.self].threads};
+  std::atomic<unsigned> in_slices_ =
+      0;  // threads; a hedge's loser may be there long after its tick has closed
   std::atomic<Tick> block_end_;
   std::atomic<Tick> input_until_ = 0;  // at least
   std::atomic<FeedId> awaited_ = kNoFeed;

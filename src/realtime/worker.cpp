@@ -14,7 +14,7 @@ bool Worker::take() {
     context_->refresh(agenda_, version_);
     const Choice choice = survey(agenda_, thread_, host.now());
     // Small modules in a row count as one task, and share their messages.
-    const bool busy = choice.best.kind != Task::Kind::kSlice && choice.best.cost < kShortTask;
+    const bool busy = !choice.best.is_slice() && choice.best.cost < kShortTask;
     if (sender_.due_since() != kNever && !(sent && busy) &&
         choice.now + choice.best.cost - sender_.due_since() >= kShortTask) {
       if (choice.work >= kShortTask) host.wake(choice.threads_wanted());
@@ -25,6 +25,7 @@ bool Worker::take() {
     }
     task_ = choice.best;
     expects_task_ = choice.more_soon;
+    alarm_ = choice.hedge_at;
     const unsigned threads = choice.threads_wanted();
     if (threads > 1) host.wake(threads - 1);
     // Others then see to the tasks. With very small modules, the time away would be many tasks' worth.

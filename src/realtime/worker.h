@@ -14,6 +14,7 @@ class Worker final : public TickWorker {
 
   bool take() override;
   bool expects_task() const override { return expects_task_; }
+  Nanos alarm() const override { return alarm_; }
   void work() override;
   void finish() override;
 
@@ -24,6 +25,7 @@ class Worker final : public TickWorker {
   std::uint64_t version_ = 0;
   Task task_;
   bool expects_task_ = false;
+  Nanos alarm_ = kNever;
   FrameSender sender_{*context_};
 };
 

@@ -31,6 +31,7 @@ Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<c
   for (InputChannel& channel : channels_.channels()) {
     for (Route& route : channel.routes) {
       route.narrow_to(own_vectors(layout_));
+      allows_hedges_ &= !route.has_queues();
       inflows_.push_back({route, route.bundle(), route.history(), route.lifetime(),
                           static_cast<std::uint32_t>(inflows_.size()), channel.shift_of(route.bundle()),
                           route.locating_cost()});
@@ -107,13 +108,20 @@ void Delivery::lay_windows(Inflow& inflow, std::uint32_t channel) {
   }
 }
 
+Delivery::Pass& Delivery::free_pass(Step step) {
+  const auto is_free = [&](const Pass& pass) { return &pass != &pass_of(step + 1) && pass.holds == 0; };
+  if (is_free(pass_of(step))) return pass_of(step);
+  const auto found = std::ranges::find_if(passes_, is_free);
+  return found != passes_.end() ? *found : passes_.emplace_back();
+}
+
 std::size_t Delivery::open(Step step, unsigned threads, bool overlaps) {
   overlaps_ = overlaps;
   step_ = step;
   threads_ = threads;
   located_ = false;
-  pass_index_[step % 2] = threads == 1 ? 0 : 1 - pass_index_[(step + 1) % 2];
-  Pass& pass = pass_of(step);
+  Pass& pass = threads == 1 ? passes_.front() : free_pass(step);
+  if (&pass_of(step) != &pass) recent_passes_[step % 2] = &pass;
   pass.due.assign(inflows_.size(), {});
   pass.shared_events = 0;
 
@@ -275,12 +283,12 @@ void Delivery::sum_shared(Piece& piece, Portion portion) {
   }
 }
 
-std::uint64_t Delivery::deliver(Step step, NeuronRange slice, NeuronRange slots, Workspace& workspace,
-                                Upcoming& upcoming, CellState& state, LastInput* last) {
-  const Pass& pass = pass_of(step);
+std::uint64_t Delivery::sum_band(const Hold& step, NeuronRange slice, NeuronRange slots, bool joins,
+                                 Workspace& workspace, Upcoming& upcoming) const {
+  const Pass& pass = step.pass_;
   std::uint64_t events = 0;
   workspace.parts.clear();
-  if (slots.first == slice.first) {
+  if (slots.first == slice.first || joins) {
     workspace.own.assign(windows_.size(), nullptr);
   } else {
     for (const PartialSums* part : workspace.lent) workspace.space.release(*part);
@@ -293,15 +301,23 @@ std::uint64_t Delivery::deliver(Step step, NeuronRange slice, NeuronRange slots,
     PartialSums*& own = workspace.own[window->index];
     const bool is_cut = window->slices.size() > 1 && !window->has_queues;
     const NeuronRange bands = is_cut ? overlap(window->slots, its_bands) : window->slots;
-    if (!sums.shared && std::max(window->first_own, slice.first) - slots.first < slots.size() &&
-        window->targets.last > slots.first)
-      own = sum(pass, *window, bands, nullptr, workspace, upcoming, events);
+    const std::uint32_t begin = std::max(window->first_own, slice.first);
+    if (!sums.shared && (joins || begin >= slots.first) && begin < slots.last &&
+        window->targets.last > slots.first) {
+      std::uint64_t counted_before = 0;
+      own = sum(pass, *window, bands, nullptr, workspace, upcoming,
+                begin >= slots.first ? events : counted_before);
+    }
     if (is_empty(overlap(window->targets, slots))) continue;
     for (const PartialSums* part = sums.shared ? sums.first : own; part != nullptr; part = part->next)
       workspace.parts.push_back(part);
   }
   std::ranges::sort(workspace.parts, {}, &PartialSums::channel);
+  return events;
+}
 
+void Delivery::fold_band(Step step, NeuronRange slots, Workspace& workspace, CellState& state,
+                         LastInput* last) const {
   for (auto first = workspace.parts.begin(); first != workspace.parts.end();) {
     const auto end =
         std::ranges::upper_bound(first, workspace.parts.end(), (*first)->channel, {}, &PartialSums::channel);
@@ -331,7 +347,6 @@ std::uint64_t Delivery::deliver(Step step, NeuronRange slice, NeuronRange slots,
     }
     first = end;
   }
-  return events;
 }
 
 void Delivery::restore(Step step) {

@@ -9,6 +9,8 @@
 // are *shared*: they are summed first, in equal pieces.
 #pragma once
 
+#include <atomic>
+
 #include "engine/cells/cells.h"
 #include "engine/delivery/input_channels.h"
 #include "engine/delivery/partial_sums.h"
@@ -17,6 +19,8 @@
 namespace myelin::engine {
 
 class Delivery {
+  struct Pass;
+
  public:
   // What one thread needs.
   struct Workspace {
@@ -30,6 +34,19 @@ class Delivery {
     std::vector<ShortSubrows> short_subrows;
   };
 
+  // Keeps an open step's rows for a thread that may still be summing them long after the step has closed. It
+  // counts only if the step is seen to be open afterwards.
+  class Hold {
+   public:
+    Hold(const Delivery& delivery, Step step) : pass_(delivery.pass_of(step)) { ++pass_.holds; }
+    Hold(const Hold&) = delete;
+    ~Hold() { --pass_.holds; }
+
+   private:
+    friend Delivery;
+    const Pass& pass_;
+  };
+
   // `slices` are ascending runs of whole bands, which together are the own slots. Beside the node's other
   // modules, this one can count on about `own_threads`.
   Delivery(InputChannels channels, const SlotLayout& layout, std::span<const NeuronRange> slices,
@@ -40,11 +57,22 @@ class Delivery {
   std::size_t open(Step step, unsigned threads, bool overlaps);
   void work(std::size_t piece);
   std::size_t proceed();
-  // Then this for the own slots of each band, with a slice's bands in order and in one use of the workspace.
-  // For one thread, the slice is all own slots. `upcoming` is fetched meanwhile. Returns the events that it
-  // summed. It may leave some input in `last`, for built-in cells, and that lasts until the next call.
+  // Then these two for the own slots of each band, with a slice's bands in order and in one use of the
+  // workspace. For one thread, the slice is all own slots. `upcoming` is fetched meanwhile. Returns the
+  // events that it summed. A thread that `joins` has not had the slice's earlier bands.
+  std::uint64_t sum_band(const Hold& step, NeuronRange slice, NeuronRange slots, bool joins,
+                         Workspace& workspace, Upcoming& upcoming) const;
+  // It may leave some input in `last`, for built-in cells, and that lasts until the next band.
+  void fold_band(Step step, NeuronRange slots, Workspace& workspace, CellState& state, LastInput* last) const;
+  // Both, for a thread that has the slice to itself.
   std::uint64_t deliver(Step step, NeuronRange slice, NeuronRange slots, Workspace& workspace,
-                        Upcoming& upcoming, CellState& state, LastInput* last = nullptr);
+                        Upcoming& upcoming, CellState& state) const {
+    const std::uint64_t events = sum_band(Hold(*this, step), slice, slots, false, workspace, upcoming);
+    fold_band(step, slots, workspace, state, nullptr);
+    return events;
+  }
+  // Whether sum_band() changes only its workspace, so that several threads may sum the same band.
+  bool allows_hedges() const { return allows_hedges_; }
   std::uint64_t shared_events(Step step) const { return pass_of(step).shared_events; }
 
   // Puts the routes as they were at the start of `step`, once the histories are.
@@ -102,14 +130,15 @@ class Delivery {
     std::vector<WindowSums> windows;
     std::deque<Piece> pieces;
     std::uint64_t shared_events = 0;
+    alignas(64) mutable std::atomic<unsigned> holds = 0;
   };
 
   class Summer;
 
   void lay_windows();
   void lay_windows(Inflow& inflow, std::uint32_t channel);
-  Pass& pass_of(Step step) { return passes_[pass_index_[step % 2]]; }
-  const Pass& pass_of(Step step) const { return passes_[pass_index_[step % 2]]; }
+  Pass& pass_of(Step step) const { return *recent_passes_[step % 2]; }
+  Pass& free_pass(Step step);
   void lend_memory(Pass& pass);
   Load locating_load(const Pass& pass, const Inflow& inflow) const;
   void locate(Portion portion);
@@ -129,8 +158,9 @@ class Delivery {
   std::vector<NeuronRange> slices_;
   unsigned own_threads_;
   std::vector<Cost> slice_costs_;  // scratch
-  std::array<Pass, 2> passes_;
-  std::array<std::uint8_t, 2> pass_index_{};  // by the step's parity
+  bool allows_hedges_ = true;
+  std::deque<Pass> passes_{2};  // and one more for each that a stalled thread has held
+  std::array<std::atomic<Pass*>, 2> recent_passes_{&passes_[0], &passes_[1]};  // by the step's parity
 
   // Of the step that was opened last.
   Step step_ = 0;

@@ -66,7 +66,7 @@ void ComputeThreads::serve(Member& self) {
       worker->finish();
       self.has_worked = true;
     } else if (!worker || !worker->expects_task() || !spin(seen)) {
-      sleep(self, seen);
+      sleep(self, seen, worker ? worker->alarm() : kNever);
     }
   }
 }
@@ -103,21 +103,29 @@ bool ComputeThreads::spin(std::uint32_t rings_seen) const {
   return rings_ != rings_seen;
 }
 
-void ComputeThreads::sleep(Member& self, std::uint32_t rings_seen) {
+bool ComputeThreads::sets_alarm(Nanos time, Nanos now) {
+  Nanos other = alarm_;
+  return time != kNever && other <= now && alarm_.compare_exchange_strong(other, time);
+}
+
+void ComputeThreads::sleep(Member& self, std::uint32_t rings_seen, Nanos alarm) {
   const Nanos began = monotonic_now();
   self.awake += began;
   // A thread that has tasks tells of itself, and is spared the timer.
-  const bool probes = !std::exchange(self.has_worked, false) && began < probes_until_;
-  const Nanos gap = kProbeGap * std::min<Nanos>(std::ssize(members_), kSecond / 10 / kProbeGap);
+  const bool has_alarm = sets_alarm(alarm, began);
+  const bool probes = !std::exchange(self.has_worked, false) && began < probes_until_ && !has_alarm;
+  const Nanos gap = has_alarm ? std::clamp<Nanos>(alarm - began, 0, kSecond / 10)
+                              : kProbeGap * std::min<Nanos>(std::ssize(members_), kSecond / 10 / kProbeGap);
   const timespec limit{0, gap};
   ++sleepers_;
-  const bool slept =
-      ::syscall(SYS_futex, &rings_, FUTEX_WAIT_PRIVATE, rings_seen, probes ? &limit : nullptr) == 0;
+  const bool slept = ::syscall(SYS_futex, &rings_, FUTEX_WAIT_PRIVATE, rings_seen,
+                               probes || has_alarm ? &limit : nullptr) == 0;
   const bool timed_out = !slept && errno == ETIMEDOUT;
   --sleepers_;
   const Nanos now = monotonic_now();
   self.awake -= now;
-  if (timed_out) self.missed += missed_in(now - began, now - began - gap);
+  if (timed_out && probes) self.missed += missed_in(now - began, now - began - gap);
+  if (has_alarm) alarm_.compare_exchange_strong(alarm, 0);
   if (!slept) return;
   waking_ += waking_at(now);
   ++self.wakings;

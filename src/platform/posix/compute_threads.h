@@ -45,7 +45,9 @@ class ComputeThreads {
   void serve(Member& self);
   // Says whether it was woken meanwhile.
   bool spin(std::uint32_t rings_seen) const;
-  void sleep(Member& self, std::uint32_t rings_seen);
+  // False if another thread has one.
+  bool sets_alarm(Nanos time, Nanos now);
+  void sleep(Member& self, std::uint32_t rings_seen, Nanos alarm);
 
   std::deque<Member> members_;
   const bool pinned_;
@@ -54,6 +56,7 @@ class ComputeThreads {
   std::atomic<Nanos> probes_until_ = 0;
   alignas(64) std::atomic<std::uint32_t> rings_ = 0;
   std::atomic<unsigned> sleepers_ = 0;
+  std::atomic<Nanos> alarm_ = 0;  // that was set last
   // A call cannot know whom it wakes, but the sum of the delays is that of the wakings' times less that of
   // the calls'. It shares a word with their numbers' difference, so that both are read at once.
   std::atomic<std::uint64_t> waking_ = 0;

@@ -30,6 +30,13 @@ class WatchedEngine final : public Engine {
     Machine::current()->spend_step(slices());
     engine_->advance(tick, slice);
   }
+  bool advance_hedged(Tick tick, std::size_t slice, engine::BandClaims& claims) override {
+    Machine::current()->spend_step(slices());
+    const bool has_ended = engine_->advance_hedged(tick, slice, claims);
+    if (!has_ended) ++Cluster::current()->tally().counts["slices done twice"];
+    return has_ended;
+  }
+  bool allows_hedges() const override { return engine_->allows_hedges(); }
   void gather_sent(Tick tick, std::vector<NeuronId>& fired) const override {
     engine_->gather_sent(tick, fired);
     Cluster::current()->misdelivery().see(module_, tick, fired);

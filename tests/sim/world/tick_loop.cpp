@@ -80,7 +80,11 @@ void TickLoop::look_for_task(std::size_t thread) {
   Thread& self = threads_[thread];
   self.awake = self.worker && self.worker->take();
   self.busy = self.awake ? self.worker : nullptr;
-  if (!self.awake) return;
+  if (!self.awake) {
+    if (self.worker && self.worker->alarm() != kNever)
+      machine_.later(std::max<Nanos>(self.worker->alarm() - now(), kMicrosecond), [this] { wake(1); });
+    return;
+  }
   const Nanos overhead = machine_.vary(machine_.speed.compute);
   machine_.later(overhead, [this, &self, thread, overhead] {
     spent_ = 0;

@@ -1,7 +1,10 @@
 // A tick's stages in any order that they allow, against whole steps.
 #include <gtest/gtest.h>
+#include <pthread.h>
 
+#include <csignal>
 #include <random>
+#include <thread>
 
 #include "unit/engine/random_model.h"
 #include "unit/engine/simulation.h"
@@ -136,6 +139,78 @@ std::pair<int, int> expect_same_bits_in_any_order(const Model& model, unsigned t
     totals = {totals.first + shuffler.overlaps, totals.second + shuffler.pieces};
   }
   return totals;
+}
+
+// All threads go for the same slice, and a signal stops one now and then, for many ticks.
+class Hedgers {
+ public:
+  explicit Hedgers(Engine& engine) : engine_(engine), claims_(engine.slices()) {
+    std::signal(SIGUSR1, [](int) { ::usleep(20'000); });
+    for (std::jthread& thread : threads_) thread = std::jthread(std::bind_front(&Hedgers::serve, this));
+  }
+  Hedgers(const Hedgers&) = delete;
+  ~Hedgers() {
+    for (std::jthread& thread : threads_) thread = {};
+    std::signal(SIGUSR1, SIG_DFL);
+  }
+
+  void advance(Tick tick, std::size_t slice) {
+    const Tick turn = tick * std::ssize(claims_) + static_cast<Tick>(slice);
+    claims_[slice].offer(tick, 0);
+    turn_ = turn;
+    if (turn % 16 == 1) ::pthread_kill(threads_.at(turn / 16 % threads_.size()).native_handle(), SIGUSR1);
+    while (ended <= turn) std::this_thread::yield();
+  }
+
+  std::atomic<Tick> ended = 0;
+
+ private:
+  void serve(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const Tick turn = turn_;
+      const std::size_t slice = turn % std::ssize(claims_);
+      if (turn >= 0 && engine_.advance_hedged(turn / std::ssize(claims_), slice, claims_[slice])) ++ended;
+      std::this_thread::yield();
+    }
+  }
+
+  Engine& engine_;
+  std::vector<engine::BandClaims> claims_;
+  std::atomic<Tick> turn_ = -1;
+  std::array<std::jthread, 4> threads_;
+};
+
+// The sparse projections have windows of several bands, which a thread may join in the middle.
+TEST(Stages, GiveTheSameBitsWhicheverHedgeWins) {
+  const std::string spread = "{normal = [0.02, 0.002]}";
+  const Model model =
+      seeded(module("m") + population("s", 20'000, "SpikeSourcePoisson", "rate = 20") +
+             population("t", 120'000, "IF_curr_exp", "i_offset = 0.9") + probe("m.t[50000:50100]") +
+             projection("m.s", "m.t", "{fixed_outdegree = 600}", spread, "{uniform = [1, 3]}") +
+             projection("m.s", "m.t", "{fixed_outdegree = 60}", -0.01, 2) +
+             projection("m.s[0:300]", "m.t[20000:50000]", "{fixed_outdegree = 8}", 0.5, 1) +
+             projection("m.t", "m.t", "{fixed_outdegree = 20}", 0.01, 1));
+  const Script script = scripts_of(model).front();
+  ASSERT_GT(script.outputs.back().fired.size(), 500U);
+  const Wiring wiring(model);
+  Serial serial;
+  const auto engine = Engine::build(model, wiring, 0, {.threads = 2, .share = 0.3}, serial);
+  ASSERT_TRUE(engine->allows_hedges());
+  Hedgers hedgers(*engine);
+  for (Tick tick = 0; const TickOutput& expected : script.outputs) {
+    ASSERT_TRUE(engine->may_overlap(script.intakes[tick]));
+    for (std::size_t pieces = engine->open(script.intakes[tick]); pieces > 0; pieces = engine->proceed()) {
+      while (pieces > 0) engine->work(--pieces);
+    }
+    for (std::size_t slice = 0; slice < engine->slices(); ++slice) hedgers.advance(tick, slice);
+    TickOutput output;
+    engine->close(output);
+    ASSERT_EQ(std::tie(output.fired, output.probes, output.synaptic_events),
+              std::tie(expected.fired, expected.probes, expected.synaptic_events))
+        << tick;
+    EXPECT_EQ(hedgers.ended, ++tick * static_cast<Tick>(engine->slices()));
+  }
+  EXPECT_TRUE(engine->save({}) == script.last_state);
 }
 
 TEST(Stages, OfRandomModelsGiveTheSameBitsInAnyOrder) {
