@@ -13,6 +13,7 @@
 #include "placement/memory.h"
 #include "placement/pace.h"
 #include "placement/pairing.h"
+#include "placement/problem.h"
 #include "placement/upkeep.h"
 #include "splitting/cutter.h"
 
@@ -31,6 +32,9 @@ constexpr double kTightLoop = 0.5;
 constexpr double kLoopRisk = 0.07;  // of a tick that keeps time: a longer one is held up no more
 // Threads are never all busy, so parts are not made for the sake of filling them further.
 constexpr double kFullest = 0.82;
+// In ms. Parts of a shorter tick would spend more on waking each other than they save. A trial on a busy
+// machine also finds so short a tick several times too long.
+constexpr double kShortestWorthCutting = kWakeMs;
 constexpr int kAims = 6;  // each may take a placement
 
 // A cutting for each module.
@@ -45,7 +49,8 @@ class Splitter {
         conditions_(conditions),
         request_(request),
         cutter_(model, costs, conditions),
-        least_aim_ms_(std::max(conditions.paced ? kComfortableShare : 0, even_ms(costs.total()))) {
+        least_aim_ms_(
+            std::max(conditions.paced ? kComfortableShare : kShortestWorthCutting, even_ms(costs.total()))) {
     for (ModuleId module = 0; module < model.modules.size(); ++module) ladders_.push_back(ladder(module));
   }
 

@@ -48,6 +48,17 @@ Splitting split(const std::string& text, const std::vector<float>& cores, const 
   return splitting;
 }
 
+TEST(Splitting, LeavesATinyModuleWholeHoweverABusyMachineHasTimedIt) {
+  const Model model =
+      seeded(module("a") + population("p", 32, "IF_curr_exp") + module("b") +
+             population("p", 32, "IF_curr_exp") + projection("a", "b", "{fixed_outdegree = 4}", 0.5, 20));
+  for (const float cores : {0.002F, 0.005F, 0.01F, 0.02F, 0.05F, 0.09F}) {
+    const Splitting splitting = choose_parts(model, costs_of(model, {cores, 0.002F}),
+                                             {equal_nodes(6, 1), 2, {.one_way_ms = 0.05}, false, 0}, {});
+    EXPECT_THAT(splitting.parts, ::testing::IsEmpty()) << cores;
+  }
+}
+
 TEST(LoadProfile, CutsByWorkAndNotByNeurons) {
   const Model model = seeded(module("m") + population("quiet", 7 * 16'384, "IF_curr_exp") +
                              population("busy", 16'384, "IF_curr_exp") +
