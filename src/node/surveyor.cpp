@@ -32,6 +32,7 @@ Surveyor::Surveyor(Host& host, Peer self, const std::vector<std::string>& names,
 void Surveyor::begin() {
   if (busy() || host_.now() < stale_at_) return;
   next_ping_ = host_.now();
+  past_.recall();
   lifeline_.on_disk(
       host_, DiskLane::kArchive, [](Files& files) { return files.free_bytes(); },
       [this](std::int64_t bytes, const std::string& /*error*/) {
@@ -57,18 +58,8 @@ void Surveyor::receive(Peer from, const msg::Ping& ping) {
     samples_[from].push_back(now - ping.sent);
 }
 
-void Surveyor::note_lost_time(bool on_duty) {
-  constexpr Nanos kLongestGap = 5 * kSecond;
-  if (!on_duty || host_.now() < noted_at_ + kIdleProbesLast / 2) return;
-  noted_at_ = host_.now();
-  host_.tick_host()->probe_idle_threads();
-  const MachineTimes newest = host_.machine_times();
-  const MachineTimes change = newest - std::exchange(times_, newest);
-  if (change.at > 0 && change.at < kLongestGap) lost_before_.add(change.lost_share(threads_), change.at);
-}
-
 Nanos Surveyor::poll(bool on_duty) {
-  note_lost_time(on_duty);
+  if (on_duty) past_.see();
   const Nanos now = host_.now();
   if (peers_.empty()) return kNever;
   if (now < next_ping_) return next_ping_;
@@ -80,7 +71,7 @@ void Surveyor::finish(const SpeedProbe& probe) {
   last_ = {.probe = probe,
            .memory = host_.memory_limit(),
            .free_disk = free_disk_,
-           .lost_before = static_cast<float>(lost_before_.mean())};
+           .lost_before = static_cast<float>(past_.lost())};
   for (const auto& [peer, samples] : std::exchange(samples_, {})) {
     // The first ones waited for the connection, and for the peer's own load to begin.
     const auto settled = std::span(samples).subspan(samples.size() / 4);

@@ -5,7 +5,7 @@
 #include <map>
 #include <optional>
 
-#include "control/balancing/trend.h"
+#include "node/machine_past.h"
 #include "platform/lifeline.h"
 #include "protocol/survey_messages.h"
 
@@ -30,7 +30,6 @@ class Surveyor {
 
  private:
   void send(Peer to, const msg::Ping& ping);
-  void note_lost_time(bool on_duty);
   void finish(const SpeedProbe& probe);
 
   Host& host_;
@@ -43,9 +42,7 @@ class Surveyor {
   Nanos next_ping_ = kNever;
   Nanos stale_at_ = INT64_MIN;
   std::optional<NodeSurvey> last_;
-  Nanos noted_at_ = INT64_MIN;  // the lost time
-  MachineTimes times_;
-  Fading lost_before_{300 * kSecond, 0};
+  MachinePast past_{host_, threads_};
   Lifeline lifeline_;
 };
 

@@ -11,6 +11,8 @@ namespace myelin::layout {
 inline constexpr const char* kCurrent = "current";
 // Has a line from the end of the node's drain until that is undone.
 inline constexpr const char* kDrained = "drained";
+// The share of its time that the machine has lost in its last minutes of paced runs, as text.
+inline constexpr const char* kLostTime = "lost-time";
 // Has an empty file for each run that was deleted.
 inline constexpr const char* kDeleted = "deleted";
 inline constexpr const char* kKeptPrefix = "kept-";  // see kept_tails.h, also for the next two
