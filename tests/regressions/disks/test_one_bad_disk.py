@@ -234,9 +234,10 @@ def test_fork_and_gather_do_not_wait_for_a_hung_disk(cli):
         assert gather.returncode == 0, gather.stderr
 
 
-def test_a_hung_disk_is_replaced_in_a_paced_run_that_is_late(cli):
+@pytest.mark.parametrize("options", [[], ["--no-reserves"]], ids=["third_disk", "two_disks"])
+def test_a_hung_disk_is_replaced_in_a_paced_run_that_is_late(cli, options):
     lab = Lab(cli, 4).start()
-    start_run(cli, placed("m", (0, 1), cells("p", 3_000_000, "IF_cond_exp")), "--split", "off")
+    start_run(cli, placed("m", (0, 1), cells("p", 3_000_000, "IF_cond_exp")), "--split", "off", *options)
 
     def is_late():
         status = cli.wait_for_saved("run", 100)
@@ -251,7 +252,7 @@ def test_a_hung_disk_is_replaced_in_a_paced_run_that_is_late(cli):
     time.sleep(3)  # for what was synced to be saved
     saved = saved_if_any(cli, "run")
     with promise():
-        # The third disk saves meanwhile, so saving does not show that the hang has been noticed.
+        # A third disk saves meanwhile, so saving does not show that the hang has been noticed.
         assert within(90, lambda: saved_if_any(cli, "run") > saved + 64 and is_replaced())
         expect_to_be_named(cli, 1)
         saved = saved_if_any(cli, "run")
