@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "consensus/log_state.h"
+#include "control/balancing/seating.h"
 #include "control/health/time_outs.h"
 #include "control/input_log/padding.h"
 #include "control/notes.h"
@@ -193,13 +194,6 @@ void Coordinator::watch_seats() {
     const bool voteless = context_.running() && detector_.up(member) && !detector_.report(member)->voting;
     seats_.see_standing(member, voteless, context_.now);
   }
-  const bool sensing =
-      context_.run->options.paced && !context_.run->model.sensors.empty() && context_.running();
-  if (!leads() || !sensing || context_.far_behind()) return seats_.suspend();
-  const LogIndex committed = ledger_.progress().entries + log_.held_back();
-  for (const NodeId member : log_.members()) {
-    if (member != context_.self) seats_.see_vote(member, log_.synced_by(member), committed, context_.now);
-  }
 }
 
 void Coordinator::ask_for_lead() {
@@ -364,8 +358,9 @@ void Coordinator::review() {
   // Members first: with only two, every commit waits for the slower disk.
   if (log_.reinstate_member()) return;
   auto change = repair_members(context_, detector_);
-  if (!change) change = unseat(context_, detector_, seats_, seats_.left_behind(context_.now));
-  if (!change) change = unseat(context_, detector_, seats_, seats_.stalling(context_.now));
+  if (!change) change = unseat(context_, detector_, seats_.left_behind(context_.now));
+  if (!change && !seats_.rests(context_.now))
+    change = unseat(context_, detector_, follower_on_a_bad_machine(context_, detector_));
   if (change && log_.replace_member(change->out, change->in)) return;
   if (entry::Place place = place_restored(context_.placement, std::exchange(restored_, {}));
       !place.moves.empty())
@@ -378,7 +373,9 @@ void Coordinator::review() {
   if (rebalancing.place.moves.empty()) rebalancing.place = random_moves_.review();
   membership_.hold_back(rebalancing.place);
   for (std::string& reason : rebalancing.reasons) note({ledger_.progress().saved, std::move(reason)});
-  if (!rebalancing.place.moves.empty()) decide(std::move(rebalancing.place));
+  if (!rebalancing.place.moves.empty()) return decide(std::move(rebalancing.place));
+  if (const NodeId next = better_leader(context_, detector_); next != kNoNode && notes_under_way_ == 0)
+    log_.hand_over(next);
 }
 
 void Coordinator::note(entry::Note note) {

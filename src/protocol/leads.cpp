@@ -24,7 +24,6 @@ Homes computers(const Placement& placement, ModuleId module) {
 // a holder's work.
 std::vector<ModuleId> loop_groups(const Setup& setup, const Placement& placement,
                                   std::span<const Link> links) {
-  constexpr Tick kShortLoop = 6;
   constexpr double kAboutHalf = 0.55;
   std::vector<double> work = setup.plan.work;
   std::vector<ModuleId> groups(work.size());
@@ -33,7 +32,7 @@ std::vector<ModuleId> loop_groups(const Setup& setup, const Placement& placement
   for (const ModuleId module : groups) held[placement.computer(module, 0)] += work[module];
   for (const Link& link : links) {
     const auto [first, other] = std::minmax({groups[link.source], groups[link.target]});
-    if (link.reach_back == 0 || link.reach + link.reach_back > kShortLoop || first == other ||
+    if (link.reach_back == 0 || link.reach + link.reach_back > kShortLoopTicks || first == other ||
         computers(placement, first) != computers(placement, other) ||
         work[first] + work[other] > kAboutHalf * held[placement.computer(first, 0)])
       continue;

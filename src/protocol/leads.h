@@ -11,6 +11,8 @@ namespace myelin {
 inline constexpr double kFullLoad = 0.8;
 // From this load on, a burst is shared out at once. A lesser one must first have lasted.
 inline constexpr double kOverload = 2;
+// Two modules whose links there and back have no more reach had best be on one machine.
+inline constexpr Tick kShortLoopTicks = 6;
 // A module is in a burst while its ticks cost so many times its planned work.
 inline constexpr double kBurstSurge = 3;
 // A helper goes on only from a checkpoint that is no further than this behind the saved mark.

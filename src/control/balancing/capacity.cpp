@@ -19,6 +19,9 @@ constexpr double kTellingWork = 0.1;
 constexpr double kMostLost = 0.7;
 constexpr double kMostDelayMs = 5;
 constexpr Nanos kTimeToTellSpeed = kSecond / 2;
+// Spares are scarce, and most spells end sooner.
+constexpr Nanos kTimeToForgive = 30 * kSecond;
+constexpr Nanos kTimeOfARecord = 120 * kSecond;
 // A host takes only from a guest that wants to run. The same machines lost this much more once they computed.
 constexpr double kStolenUnderLoad = 2;
 
@@ -29,7 +32,9 @@ double share_of(Nanos part, Nanos whole) { return static_cast<double>(part) / st
 CapacityGauge::Machine::Machine(const NodeSpec& spec, double surveyed_delay_ms)
     : lost(spec.conditions.stolen, std::max(spec.conditions.stolen, spec.conditions.lost_before)),
       slowness(1 / spec.speed),
-      delay_ms(surveyed_delay_ms, surveyed_delay_ms) {}
+      delay_ms(surveyed_delay_ms, surveyed_delay_ms),
+      hidden_loss(kTimeToForgive, 0),
+      record(kTimeOfARecord, lost.past()) {}
 
 CapacityGauge::CapacityGauge(const Setup& run)
     : work_(run.plan.work),
@@ -132,6 +137,37 @@ void CapacityGauge::see_costs(const NodeSpec& spec, NodeId node, const Sums& sum
   machine.slowness = std::max(surveyed, std::exp(watch.log_slowness.mean()));
 }
 
+// A machine that turns bad only later has a spell, whose end it will show while it is idle.
+void CapacityGauge::see_stay(NodeId node, Nanos now, Nanos elapsed) {
+  constexpr Nanos kArrival = 3 * kSecond;
+  Machine& machine = machines_[node];
+  Watch& watch = watches_[node];
+  machine.hidden_loss.add(0, elapsed);
+  machine.record.add(machine.lost.instant() + (machine.computes ? 0 : usual_loss_), elapsed);
+  if (machine.computes) {
+    watch.computes_since = std::min(watch.computes_since, now);
+    watch.left_at = now;
+    watch.lost_at_last = machine.lost.sure();
+    if (now < watch.computes_since + kArrival) watch.lost_at_first = watch.lost_at_last;
+    return;
+  }
+  watch.computes_since = kNever;
+  if (watch.left_at == kNever) return;
+  const double at_work = std::min(watch.lost_at_first, watch.lost_at_last);
+  machine.hidden_loss = {kTimeToForgive, std::max(at_work - machine.lost.instant(), 0.0)};
+  if (now > watch.left_at + kSecond) watch.left_at = kNever;
+}
+
+// One pair alone says nothing of it.
+void CapacityGauge::find_usual_loss(const FailureDetector& detector) {
+  std::vector<double> losses;
+  for (NodeId node = 0; node < machines_.size(); ++node) {
+    if (machines_[node].computes && detector.healthy(node)) losses.push_back(machines_[node].lost.sure());
+  }
+  std::ranges::sort(losses);
+  usual_loss_ = losses.size() < 4 ? 0 : losses[losses.size() / 4];
+}
+
 void CapacityGauge::see_round_trips(const FailureDetector& detector, Nanos elapsed) {
   const auto own_ms = [&](NodeId node) {
     return machines_[node].computes && detector.up(node) ? detector.meter(node).round_trip_ms() : 0;
@@ -178,7 +214,9 @@ void CapacityGauge::review(const RunContext& context, const FailureDetector& det
     machine.known = watches_[node].watched >= kSecond / 2 && now < watches_[node].renewed_at + kSecond;
     machine.trailing.add(sums[node].trails ? 1 : 0, elapsed);
     see_costs(run.nodes[node], node, sums[node], elapsed);
+    see_stay(node, now, elapsed);
   }
+  find_usual_loss(detector);
   see_round_trips(detector, elapsed);
   if (now < second_ends_) return;
   second_ends_ = now + kSecond;

@@ -24,6 +24,10 @@ class CapacityGauge {
     Trend delay_ms;  // what its frames' round trip has beyond the usual one
     Trend trailing{0,
                    0};  // the share of time in which a copy of its own making could not stand in for its twin
+    // What it lost both as its last copies came and as they left, beyond what it showed afterwards. A host
+    // may have room for an idle guest only.
+    Fading hidden_loss;
+    Fading record;  // what it has lost at work, or would have, in the last minutes
     bool computes = false;
     bool known = false;  // its figures are fresh, and of long enough
   };
@@ -43,6 +47,9 @@ class CapacityGauge {
   const std::vector<double>& work() const { return work_; }
   const std::vector<double>& least_work() const { return least_work_; }
   const std::vector<double>& most_work() const { return most_work_; }
+  // What even the better busy machines lose, a spare will too once it is busy: to the node's other threads,
+  // or to a host that has too much to do.
+  double usual_loss() const { return usual_loss_; }
   double usual_round_trip_ms() const { return usual_round_trip_ms_; }
 
  private:
@@ -52,6 +59,10 @@ class CapacityGauge {
     Nanos watched = 0;
     double surveyed_delay_ms = 0;
     Fading log_slowness;
+    Nanos computes_since = kNever;
+    Nanos left_at = kNever;  // until the hidden loss has been found
+    double lost_at_first = 0;
+    double lost_at_last = 0;
     std::deque<float> lost_by_second;
   };
   // Of one node's copies, in one review.
@@ -66,6 +77,8 @@ class CapacityGauge {
   void see_module(const RunContext& context, const FailureDetector& detector, ModuleId module,
                   std::vector<Sums>& sums);
   void see_costs(const NodeSpec& spec, NodeId node, const Sums& sums, Nanos elapsed);
+  void see_stay(NodeId node, Nanos now, Nanos elapsed);
+  void find_usual_loss(const FailureDetector& detector);
   void see_round_trips(const FailureDetector& detector, Nanos elapsed);
   void end_second();
 
@@ -77,6 +90,7 @@ class CapacityGauge {
   std::vector<double> most_work_;
   double surveyed_round_trip_ms_;
   double usual_round_trip_ms_ = surveyed_round_trip_ms_;
+  double usual_loss_ = 0;
   Nanos reviewed_at_ = kNever;
   Nanos second_ends_ = INT64_MIN;
 };

@@ -42,6 +42,12 @@ const std::vector<std::pair<ModuleId, Tick>>& Outlook::loops_of(ModuleId module)
   return loops->second;
 }
 
+bool Outlook::in_short_loop(ModuleId one, ModuleId other) const {
+  const auto& loops = loops_of(one);
+  const auto found = std::ranges::find(loops, other, &std::pair<ModuleId, Tick>::first);
+  return one != other && found != loops.end() && found->second <= kShortLoopTicks;
+}
+
 double Outlook::loop_with(ModuleId module, std::size_t slot, NodeId node) const {
   double tightest = 0;
   for (const auto& [other, reach] : loops_of(module)) {

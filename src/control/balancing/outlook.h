@@ -21,6 +21,7 @@ class Outlook {
   double load_with(ModuleId module, std::size_t slot, NodeId node) const;
   // For frames to go round the tightest loop that it forms with one other module.
   double loop_with(ModuleId module, std::size_t slot, NodeId node) const;
+  bool in_short_loop(ModuleId one, ModuleId other) const;
 
  private:
   double load_of_thread(NodeId node) const { return gauge_[node].slowness / run_.nodes[node].threads; }

@@ -5,7 +5,11 @@
 #include <algorithm>
 #include <cmath>
 #include <ranges>
+#include <utility>
 
+#include "control/balancing/anchoring.h"
+#include "control/balancing/relief.h"
+#include "control/balancing/reunion.h"
 #include "control/repair/lodging.h"
 
 namespace myelin {
@@ -37,7 +41,7 @@ Rebalancer::Rebalancer(const RunContext& context, const FailureDetector& detecto
     : context_(context),
       detector_(detector),
       rests_(context.run->nodes.size()),
-      restraint_{.moved = std::vector<std::array<double, 2>>(context.run->plan.homes.size()),
+      restraint_{.copies = std::vector<std::array<Restraint::Copy, 2>>(context.run->plan.homes.size()),
                  .full = {rests_.size(), {context.now, context.now}}} {}
 
 void Rebalancer::add_moves(ModuleId module, const std::vector<Holder>& holders, Moves& moves) {
@@ -92,15 +96,17 @@ bool Rebalancer::is_bursting() {
   constexpr double kLeastWork = 0.01;
   const CapacityGauge& gauge = detector_.capacity();
   std::size_t surging = 0;
-  for (ModuleId module = 0; module < restraint_.moved.size(); ++module)
+  for (ModuleId module = 0; module < restraint_.copies.size(); ++module)
     surging += gauge.work()[module] > kSurge * std::max(gauge.least_work()[module], kLeastWork) ? 1 : 0;
-  if (2 * surging > restraint_.moved.size()) calm_from_ = context_.now + kSecond / 4;
+  if (2 * surging > restraint_.copies.size()) calm_from_ = context_.now + kSecond / 4;
   return context_.now < calm_from_;
 }
 
 Rebalancing Rebalancer::review() {
   const RunOptions& options = context_.run->options;
   if (!options.paced || options.stay || !context_.running()) return {};
+  // After a gap, another member has led meanwhile.
+  if (context_.now > std::exchange(called_at_, context_.now) + kSecond) begun_.clear();
   Rebalancing change;
   Moves moves;
   for (ModuleId module = 0; const std::vector<Holder>& holders : context_.placement.holders)
@@ -110,8 +116,8 @@ Rebalancing Rebalancer::review() {
   const Nanos elapsed = context_.now - reviewed_at_;
   if (!change.place.moves.empty() || elapsed < kRebalancingGap) return change;
   reviewed_at_ = context_.now;
-  for (double& moved : std::views::join(restraint_.moved))
-    moved *= std::exp2(-static_cast<double>(elapsed) / kHalfLifeOfAMove);
+  for (Restraint::Copy& copy : std::views::join(restraint_.copies))
+    copy.moved *= std::exp2(-static_cast<double>(elapsed) / kHalfLifeOfAMove);
   if (is_bursting() || options.arms.pulls("stay_put", context_.progress.saved)) return change;
 
   restraint_.moves_under_way = moves.size();
@@ -120,7 +126,13 @@ Rebalancing Rebalancer::review() {
   restraint_.moving.assign(rests_.size(), false);
   for (const auto& [route, copies] : moves)
     restraint_.moving[route.first] = restraint_.moving[route.second] = true;
-  find_relief(context_, detector_, restraint_, change);
+  Mover mover(context_, detector_, restraint_, change);
+  // Random moves are to stay apart, and a run that is far behind has no time for more than relief.
+  const bool tidies = options.random_moves == 0 && !context_.far_behind();
+  if (tidies) mend_cut_loops(mover);
+  relieve_machines(mover);
+  if (tidies) reunite_copies(mover);
+  if (tidies && mover.pulls("anchors")) anchor_modules(mover);
   Moves added;
   for (const entry::Move& move : change.place.moves) add_moves(move.module, move.holders, added);
   for (const auto& [route, copies] : added) begun_.try_emplace(route, context_.now, copies[0]);

@@ -1,7 +1,7 @@
 // Moves copies' computing to the machines that can do most for it now. Their keepers stay.
 #pragma once
 
-#include "control/balancing/relief.h"
+#include "control/balancing/mover.h"
 
 namespace myelin {
 
@@ -28,6 +28,7 @@ class Rebalancer {
   const RunContext& context_;
   const FailureDetector& detector_;
   Nanos reviewed_at_ = context_.now;
+  Nanos called_at_ = context_.now;
   Nanos calm_from_ = INT64_MIN;
   struct Move {
     Nanos began;

@@ -33,11 +33,10 @@ class Trend {
   double past() const { return past_.mean(); }
   // What it has surely been: neither a moment's rise nor a spell that is over counts.
   double sure() const { return std::min(instant_.mean(), recent_.mean()); }
+  // What it may be.
+  double present() const { return std::max(instant_.mean(), recent_.mean()); }
   // What to reckon with for the next seconds.
-  double feared() const {
-    const double present = std::max(instant(), recent_.mean());
-    return std::max(present, std::lerp(present, past(), kWeightOfPast));
-  }
+  double feared() const { return std::max(present(), std::lerp(present(), past(), kWeightOfPast)); }
 
  private:
   static constexpr Nanos kInstant = 200 * kMillisecond;

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "control/balancing/seating.h"
 #include "control/input_log/log_spread.h"
 #include "placement/delays.h"
 
@@ -113,23 +114,18 @@ std::optional<MemberChange> replace_lone_member(const RunContext& context, const
   return MemberChange{lone, best_successor(context, detector, lone, candidates)};
 }
 
-std::optional<MemberChange> unseat(const RunContext& context, const FailureDetector& detector,
-                                   const SeatWatch& seats, NodeId out) {
+std::optional<MemberChange> unseat(const RunContext& context, const FailureDetector& detector, NodeId out) {
   const std::vector<NodeId> staying = members_but(context, out);
   if (out == kNoNode || !detector.up(out) || !have_whole_log(detector, staying)) return std::nullopt;
   const FailureDomains& domains = context.run->domains;
   const bool votes = detector.report(out)->voting;  // if not, any node is likely to do better
-  const auto stalled = [&](NodeId node) { return detector.report(node)->usage.stages.stalled.nanos; };
-  // If its disk is to blame, its own figure says nothing.
-  const std::uint64_t most_stalled = std::max({stalled(out) / 2, stalled(staying[0]), stalled(staying[1])});
   std::vector<NodeId> candidates;
   for (NodeId node = 0; node < context.run->nodes.size(); ++node) {
     const auto shares_machine = [&](NodeId member) { return domains.same_machine(member, node); };
-    const bool is_free = (!seats.had_a_seat(node) || !votes) && !context.progress.is_draining(node);
     const bool is_as_safe = domains.lost_with(node, staying) <= domains.lost_with(out, staying) &&
                             std::ranges::none_of(context.members, shares_machine);
-    if (is_free && is_as_safe && detector.steady(node) && !detector.missed(node) &&
-        (stalled(node) <= most_stalled || !votes))
+    if (is_as_safe && detector.steady(node) && !detector.missed(node) &&
+        (!votes || is_far_better_seat(detector, node, out)))
       candidates.push_back(node);
   }
   if (candidates.empty()) return std::nullopt;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "control/health/failure_detector.h"
-#include "control/health/seat_watch.h"
 
 namespace myelin {
 
@@ -16,9 +15,8 @@ std::optional<MemberChange> repair_members(const RunContext& context, const Fail
 // Replaces the one member outside the zone of the two others as soon as it is in doubt, since the run waits.
 std::optional<MemberChange> replace_lone_member(const RunContext& context, const FailureDetector& detector,
                                                 const std::vector<NodeId>& members);
-// Replaces a follower that keeps stalling or never catches up, if a node that is likely to do better keeps
-// the zones as safe.
-std::optional<MemberChange> unseat(const RunContext& context, const FailureDetector& detector,
-                                   const SeatWatch& seats, NodeId out);
+// Replaces a follower that is on a bad machine or never catches up, if a node that is likely to do better
+// keeps the zones as safe.
+std::optional<MemberChange> unseat(const RunContext& context, const FailureDetector& detector, NodeId out);
 
 }  // namespace myelin

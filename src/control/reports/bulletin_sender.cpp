@@ -105,8 +105,13 @@ msg::Notice BulletinSender::notice_for(NodeId node) const {
   notice.incarnation = report.usage.incarnation;
   notice.serial = report.serial;
   notice.placement_version = report.placement_version;
-  notice.relay = tree_.relay_of(
-      node, [&](NodeId above) { return detector_.healthy(above) && !context_.progress.is_draining(above); });
+  notice.relay = tree_.relay_of(node, [&](NodeId above) {
+    // The relay above takes its nodes on, and at the top the members do, which have samples to seal.
+    constexpr double kLossOfABadRelay = 0.3;
+    const bool is_bad =
+        !is_large(*context_.run) && detector_.capacity()[above].lost.sure() > kLossOfABadRelay;
+    return detector_.healthy(above) && !context_.progress.is_draining(above) && !is_bad;
+  });
   return notice;
 }
 

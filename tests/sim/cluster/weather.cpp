@@ -18,12 +18,15 @@ constexpr Nanos kGust = 250 * kMillisecond;
 // What a host takes from its guests. Most hosts are seldom busy, and a few are for a third of the time.
 class Climate {
  public:
-  Climate(Random& random, bool changes)
-      : calm_for_(changes ? random.one_of({400, 400, 60, 60, 20}) * kSecond : kNever) {}
+  Climate(Random& random, const std::string& kind) : is_crowded_(kind == "crowded") {
+    if (kind == "unsettled") calm_for_ = random.one_of({400, 400, 60, 60, 20}) * kSecond;
+    // As measured on shared machines: many are a little bad, and often.
+    if (is_crowded_) calm_for_ = random.one_of({400, 400, 10, 10, 5}) * kSecond;
+  }
 
   double next(Random& random) {
     if (gusts_left_ == 0 && random.chance(static_cast<double>(kGust) / static_cast<double>(calm_for_)))
-      turn_bad(0.1 + 0.5 * random.unit(), random.spread(1, 24) * kSecond);
+      turn_bad(0.1 + (is_crowded_ ? 0.3 : 0.5) * random.unit(), random.spread(1, 24) * kSecond);
     const double aim = gusts_left_ > 0 ? level_ : 0.015;
     gusts_left_ -= gusts_left_ > 0 ? 1 : 0;
     stolen_ += (aim - stolen_) * (0.2 + 0.8 * random.unit());
@@ -35,18 +38,20 @@ class Climate {
   }
 
  private:
-  Nanos calm_for_;  // on average
+  bool is_crowded_;
+  Nanos calm_for_ = kNever;  // on average
   std::int64_t gusts_left_ = 0;
   double level_ = 0;
   double stolen_ = 0;
 };
 
-// A quarter as much again comes as stalls of the whole machine, which no clock of its own accounts for.
-void blow(World& world, NodeId node, double stolen) {
+// The share `in_stalls` of that again comes as stalls of the whole machine, which no clock of its own
+// accounts for.
+void blow(World& world, NodeId node, double stolen, double in_stalls) {
   constexpr Nanos kMeanStall = 2 * kMillisecond;
   world[node].speed.stolen = stolen * (0.75 + 0.5 * world.random().unit());
   for (Nanos at = 0; at < kGust; at += 2 * kMeanStall) {
-    if (!world.random().chance(stolen / 2)) continue;
+    if (!world.random().chance(2 * in_stalls * stolen)) continue;
     world.after(at, [&world, node] { world[node].pause(); });
     world.after(at + world.random().between(0, 2 * kMeanStall - 1), [&world, node] { world[node].resume(); });
   }
@@ -71,6 +76,8 @@ Spells late_spells(const Stopwatch& stopwatch, Tick from, Tick to) {
 void Trial::ride_out_weather() {
   Random random(cluster_.setup().id);  // the same weather whatever the nodes do
   const std::string& kind = scenario_.name;
+  // A real node's tick waits for any of its threads, and its frames for the thread of its network.
+  const bool is_crowded = kind == "crowded";
   Stopwatch stopwatch(cluster_);
   std::map<std::pair<ModuleId, NodeId>, Nanos> last_steps;
   std::int64_t copies_begun = 0;
@@ -89,7 +96,7 @@ void Trial::ride_out_weather() {
 
   // The last spare and the first machine are guests of one host.
   std::vector<Climate> hosts;
-  while (hosts.size() + 1 < cluster_.nodes()) hosts.emplace_back(random, kind == "unsettled");
+  while (hosts.size() + 1 < cluster_.nodes()) hosts.emplace_back(random, kind);
   for (NodeId node = 0; node < cluster_.nodes(); ++node)
     world()[node].speed.step = scenario_.speed.step * random.between(90, 110) / 100;
   const std::size_t pair = random.below(kPairsInWeather);
@@ -102,7 +109,11 @@ void Trial::ride_out_weather() {
     }
     // A host takes less from a guest that seldom wants to run.
     for (NodeId node = 0; node < cluster_.nodes(); ++node)
-      blow(world(), node, stolen[node % stolen.size()] / (busy.contains(node) ? 1 : 2));
+      blow(world(), node,
+           stolen[node % stolen.size()] / (busy.contains(node) ? 1
+                                           : is_crowded        ? 4
+                                                               : 2),
+           is_crowded ? 1 : 0.25);
     busy.clear();
     spdlog::info("** {} ms late, stolen {:.2f}", cluster_.progress().lateness_us / 1000,
                  fmt::join(stolen, " "));
@@ -124,7 +135,7 @@ void Trial::ride_out_weather() {
   cluster_.tally().times[title + ": worst lateness"].push_back(stopwatch.worst_lateness(from, to).first);
   // Where no machine is better than another, there is nothing to be gained.
   const bool is_even = kind == "calm" || kind == "all bad";
-  require(moves <= (is_even ? 0 : at_first), "{}: {} copies moved", title, moves);
+  require(moves <= (is_even ? 0 : is_crowded ? 3 * at_first : at_first), "{}: {} copies moved", title, moves);
   require(kind != "calm" || spells.late == 0, "{}: {} ticks were late", title, spells.late);
   require(is_even || spells.longest <= kLongestSpell, "{}: {} ticks in a row were late", title,
           spells.longest);

@@ -12,6 +12,7 @@ namespace {
 
 constexpr NodeId kSparesInWeather = 5;
 constexpr ModuleId kModulesOnANode = 3;
+constexpr std::uint64_t kFirstCrowdedSeed = 1000;
 constexpr std::array kWeathers{"unsettled", "calm", "unsettled", "both twins", "unsettled", "all bad"};
 
 // Two of a node's modules form a loop of 2 ms, and longer links join all.
@@ -41,8 +42,10 @@ std::string brain_with_short_loops(Random& random) {
 
 Scenario weather_scenario(std::uint64_t seed) {
   Random random(~seed);
-  const double load = seed / kWeathers.size() % 2 == 0 ? 0.65 : 0.45;
-  Scenario scenario{.name = kWeathers[seed % kWeathers.size()], .model_file = brain_with_short_loops(random)};
+  const bool is_crowded = seed >= kFirstCrowdedSeed;
+  const double load = !is_crowded && seed / kWeathers.size() % 2 == 0 ? 0.65 : 0.45;
+  Scenario scenario{.name = is_crowded ? "crowded" : kWeathers[seed % kWeathers.size()],
+                    .model_file = brain_with_short_loops(random)};
   Setup setup{.id = random.next() | RunId{1} << 63U,
               .numerics = kNumericsVersion,
               .model = parse_model(scenario.model_file),

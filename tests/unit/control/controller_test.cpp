@@ -58,6 +58,7 @@ class StayingLateRunTest : public LateRunTest {
     play(3 * kSecond);
     EXPECT_TRUE(detector.ever_slow(1));
     EXPECT_EQ(computing().count(1), 0);
+    EXPECT_EQ(computing().size(), 4);
   }
 };
 

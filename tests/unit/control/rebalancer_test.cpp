@@ -1,5 +1,6 @@
 #include "control/balancing/rebalancer.h"
 
+#include "control/repair/lodging.h"
 #include "control/repair/repair.h"
 #include "unit/control/steered_run.h"
 
@@ -12,6 +13,19 @@ using ::testing::IsEmpty;
 using Holders = std::vector<Holder>;
 
 constexpr Nanos kLongEnough = 12 * kSecond;
+
+void tie_modules(Setup& setup, Tick delay) {
+  std::string text;
+  for (const char* name : {"a", "b"})
+    text += fmt::format(
+        "[[module]]\nname = '{}'\npopulation = [{{name = 'p', size = 2, cell = 'IF_curr_exp'}}]\n", name);
+  for (const auto& [from, to] : {std::pair("a", "b"), {"b", "a"}})
+    text += fmt::format(
+        "[[projection]]\nfrom = '{}'\nto = '{}'\nconnect = 'one_to_one'\nweight = 1\ndelay = {}\n", from, to,
+        delay);
+  setup.model = parse_model(text);
+  setup.options.sensor_modes.clear();
+}
 
 class RebalancerTest : public testing::SteeredRun {
  protected:
@@ -58,10 +72,7 @@ TEST_F(RebalancerTest, AModuleThatFitsNowhereIsNotHandedOn) {
 
 TEST_F(RebalancerTest, AMachineThatHasSlowedDownIsEmptiedAndNotUsedForRelief) {
   machines[0].slowness = 4;
-  machines[3].lag = 100;
-  play(kSecond);
-  machines[3].lag = -8;
-  play(kSecond);
+  play(2 * kSecond);
   EXPECT_EQ(computing().count(0), 0);
   play(100 * kSecond);
   work = {0.45, 0.45};
@@ -94,6 +105,39 @@ TEST_F(RebalancerTest, BothTwinsLeaveAtOnceWhileTheRunIsLate) {
   machines[0].lag = machines[1].lag = machines[2].lag = machines[3].lag = 200;
   play(kSecond);
   EXPECT_THAT(computing(), ElementsAre(2, 2, 3, 3));
+}
+
+TEST_F(RebalancerTest, ALittleLostTimeMovesACopyOnlyOnceItsTwinLosesSomeToo) {
+  machines[0].stolen = 0.08;
+  EXPECT_THAT(play(30 * kSecond), IsEmpty());
+  machines[1].stolen = 0.15;
+  machines[3].memory = 1;
+  EXPECT_THAT(moves_in(2 * kSecond), ElementsAre(HasSubstr("to n2")));
+}
+
+TEST_F(RebalancerTest, CopiesThatHaveJustMovedMoveAgainAtOnceIfTheirTwinIsBadToo) {
+  machines[0].stolen = 0.3;
+  play(kSecond);
+  ASSERT_THAT(computing(), ElementsAre(1, 1, 3, 3));
+  // The twin's machine is not to be left.
+  machines[2].memory = 1;
+  machines[3].stolen = 0.1;
+  machines[0].stolen = 0;
+  EXPECT_THAT(play(10 * kSecond), IsEmpty());
+  machines[1].stolen = 0.2;
+  EXPECT_THAT(moves_in(2 * kSecond), ElementsAre(HasSubstr("from n3 to n0")));
+}
+
+TEST_F(RebalancerTest, ASpareThatLostTimeOnlyAtWorkIsNotTriedAgainSoon) {
+  machines[2].memory = 1;
+  machines[0].stolen = 0.2;
+  std::size_t trials = 0;
+  for (int tenth = 0; tenth < 200; ++tenth) {
+    machines[3].stolen = computing().contains(3) ? 0.6 : 0;
+    for (const std::string& move : moves_in(kSecond / 10)) trials += move.find("to n3") != move.npos ? 1 : 0;
+    machines[1].stolen = 0.15;
+  }
+  EXPECT_EQ(trials, 1);
 }
 
 TEST_F(RebalancerTest, ASpareThatIsAsBadGetsNothing) {
@@ -190,6 +234,125 @@ TEST_F(RebalancerTest, AHomeThatDoesNotKeepUpIsGivenUp) {
   play(kSecond);
   EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1, 2));
   EXPECT_THAT(play(8 * kSecond), ElementsAre(HasSubstr("stays where it is")));
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
+}
+
+TEST_F(RebalancerTest, ACopyThatOnlyStoredUnderAnEarlierReleaseComputes) {
+  ledger.apply(entry::Place{{{0, {{0, true}, {.node = 1, .unused = true}}}}});
+  context.placement = ledger.placement();
+  play(kSecond);
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
+}
+
+// Either spare would be too full with both modules.
+class SlowSparesTest : public RebalancerTest {
+ protected:
+  explicit SlowSparesTest(Tick delay = 10)
+      : RebalancerTest([delay](myelin::Setup& setup) {
+          for (const NodeId spare : {2, 3}) setup.nodes[spare].speed = 0.4F;
+          tie_modules(setup, delay);
+        }) {
+    machines[2].slowness = machines[3].slowness = 2.5;
+  }
+};
+
+TEST_F(SlowSparesTest, TheyShareABadMachinesCopiesUntilOneMachineCanTakeAllAgain) {
+  machines[0].stolen = 0.3;
+  EXPECT_THAT(moves_in(2 * kSecond), ElementsAre(HasSubstr("no one machine"), HasSubstr("no one machine")));
+  EXPECT_THAT(computing(), ElementsAre(1, 1, 2, 3));
+  EXPECT_THAT(moves_in(20 * kSecond), IsEmpty());
+  machines[0].stolen = 0;
+  play(20 * kSecond);
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
+}
+
+struct SlowSparesAndAShortLoopTest : SlowSparesTest {
+  SlowSparesAndAShortLoopTest() : SlowSparesTest(2) {}
+};
+
+TEST_F(SlowSparesAndAShortLoopTest, TheLoopIsNotCut) {
+  machines[0].stolen = 0.3;
+  EXPECT_THAT(moves_in(kLongEnough), IsEmpty());
+}
+
+class ScatteredCopiesTest : public RebalancerTest {
+ protected:
+  explicit ScatteredCopiesTest(Tick delay = 10)
+      : RebalancerTest([delay](myelin::Setup& setup) { tie_modules(setup, delay); }) {}
+
+  // Only the first copy arrives on n3 before that turns out worse than n0.
+  void call_a_move_off_halfway() {
+    machines[0].stolen = 0.3;
+    machines[2].memory = 1;
+    Holders holders = context.placement.holders[0];
+    lodge(holders, 0, 3);
+    ledger.apply(entry::Place{{{0, holders}}});
+    context.placement = ledger.placement();
+    machines[3].stolen = 0.3;
+  }
+};
+
+TEST_F(ScatteredCopiesTest, TheyComeTogetherOnAGoodMachineAndStay) {
+  call_a_move_off_halfway();
+  play(kSecond);
+  machines[0].stolen = machines[3].stolen = 0;
+  play(kLongEnough);
+  EXPECT_EQ(std::max(computing().count(0), computing().count(3)), 2);
+  EXPECT_THAT(play(100 * kSecond), IsEmpty());
+}
+
+struct ShortLoopTest : RebalancerTest {
+  ShortLoopTest() : RebalancerTest([](myelin::Setup& setup) { tie_modules(setup, 2); }) {}
+};
+
+TEST_F(ShortLoopTest, ItIsCutForLoadOnlyWhileTheRoundTripIsShort) {
+  for (Machine& machine : machines) machine.round_trip = 4 * kMillisecond;
+  work = {0.5, 0.45};
+  EXPECT_THAT(play(30 * kSecond), IsEmpty());
+  for (Machine& machine : machines) machine.round_trip = kMillisecond;
+  play(kLongEnough);
+  EXPECT_THAT(computing(), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(play(100 * kSecond), IsEmpty());
+}
+
+struct CutLoopTest : ScatteredCopiesTest {
+  CutLoopTest() : ScatteredCopiesTest(2) {}
+};
+
+TEST_F(CutLoopTest, ItIsMendedAtOnceEvenAmongBadMachines) {
+  call_a_move_off_halfway();
+  EXPECT_THAT(moves_in(kSecond), ElementsAre(HasSubstr("a short loop is cut")));
+  EXPECT_EQ(std::max(computing().count(0), computing().count(3)), 2);
+}
+
+struct PinnedSlowNodeTest : RebalancerTest {
+  PinnedSlowNodeTest()
+      : RebalancerTest([](myelin::Setup& setup) {
+          for (ModuleSpec& module : setup.model.modules) module.nodes = {"n0", "n1"};
+        }) {
+    machines[0].round_trip = 10 * kMillisecond;
+    machines[0].lag = 20;
+    play(5 * kSecond);
+  }
+};
+
+TEST_F(PinnedSlowNodeTest, GetsAllBackOnceItIsSteady) {
+  EXPECT_THAT(computing(), ElementsAre(1, 1, 3, 3));
+  machines[0] = {};
+  EXPECT_THAT(play(13 * kSecond), IsEmpty());
+  EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
+}
+
+TEST_F(PinnedSlowNodeTest, GetsNothingBackDuringALongSpellAndAllAfterIt) {
+  int seconds_on_trial = 0;
+  for (int second = 0; second < 200; ++second) {
+    play(kSecond);
+    for (const Holders& holders : context.placement.holders) ASSERT_EQ(holders[0].node, 3) << second;
+    seconds_on_trial += computing().contains(0) ? 1 : 0;
+  }
+  EXPECT_LT(seconds_on_trial, 30);
+  machines[0] = {};
+  play(270 * kSecond);
   EXPECT_THAT(computing(), ElementsAre(0, 0, 1, 1));
 }
 

@@ -119,14 +119,6 @@ TEST(Zones, ASeatStaysInItsZoneOrGoesBackThere) {
   EXPECT_THAT(run.members_after(3 * kSecond), ElementsAre(0, 1, 5));
 }
 
-TEST(Zones, TheSeatOfAMemberThatStallsStaysInItsZoneAndNeverGoesBack) {
-  const ZonedRun run(setup_in_zones("abcabc"));
-  SeatWatch seats;
-  EXPECT_EQ(unseat(run.context, run.detector, seats, 2).value().in, 5);
-  seats.see_members({0, 1, 5}, 0);
-  EXPECT_FALSE(unseat(run.context, run.detector, seats, 2));
-}
-
 TEST(Zones, AFoundingFillsASeatFromTheZoneThatHasNone) {
   const msg::Holdings holdings;
   std::vector<Seat> seats(6, {false, &holdings});

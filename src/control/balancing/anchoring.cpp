@@ -1,0 +1,65 @@
+#include "control/balancing/anchoring.h"
+
+namespace myelin {
+namespace {
+
+// Of the product of two machines' records: that of 10% and 10% less that of 10% and 6%.
+constexpr double kLeastFallOfRisk = 0.004;
+constexpr double kFarBetter = 0.6;
+
+double record(const Mover& mover, NodeId node) {
+  const double lost = mover.gauge[node].record.mean();
+  return mover.residents(node).empty() ? std::max(lost, mover.gauge[node].lost.feared()) : lost;
+}
+
+double record_of_twins(const Mover& mover, NodeId node) {
+  double worst = 0;
+  for (const CopyId copy : mover.residents(node)) worst = std::max(worst, record(mover, mover.twin_of(copy)));
+  return worst;
+}
+
+// The spare with the best record that would do for all that node's copies, or kNoNode.
+NodeId best_spare(const Mover& mover, NodeId from) {
+  constexpr double kFullerAtMost = 1.25;
+  const Copies& copies = mover.residents(from);
+  NodeId best = kNoNode;
+  if (!std::ranges::all_of(copies, std::bind_front(&Mover::is_cheap_to_move, &mover))) return best;
+  for (NodeId to = 0; to < mover.run.nodes.size(); ++to) {
+    if (!mover.residents(to).empty() || !mover.may_relieve(to, from)) continue;
+    const Situation there = mover.feared_on(to, copies);
+    if (there.stalls() <= Situation::kBearableStalls &&
+        there.load <= kFullerAtMost * mover.least.load(from) &&
+        (best == kNoNode || record(mover, to) < record(mover, best)) && mover.have_room(copies, to))
+      best = to;
+  }
+  return best;
+}
+
+}  // namespace
+
+void anchor_modules(Mover& mover) {
+  if (mover.restraint.moves_under_way > 0 || mover.run.options.copies == 1 || mover.busy_nodes().empty())
+    return;
+  const NodeId weakest = std::ranges::max(mover.busy_nodes(), {}, [&](NodeId node) {
+    return std::pair(record(mover, node) * record_of_twins(mover, node), record(mover, node));
+  });
+  const auto gain_on = [&](NodeId node) {
+    const bool is_far_better = record(mover, node) < kFarBetter * record(mover, weakest);
+    return is_far_better ? (record(mover, weakest) - record(mover, node)) * record_of_twins(mover, weakest)
+                         : 0;
+  };
+  const NodeId spare = best_spare(mover, weakest);
+  if (spare == kNoNode) return;
+  if (gain_on(spare) > kLeastFallOfRisk)
+    return mover.move(mover.residents(weakest), spare, "both twins' machines have a poor record");
+  const auto gain_by_vacating = [&](NodeId node) {
+    return gain_on(node) - (record(mover, spare) - record(mover, node)) * record_of_twins(mover, node);
+  };
+  const NodeId donor = std::ranges::max(mover.busy_nodes(), {}, gain_by_vacating);
+  if (gain_by_vacating(donor) <= kLeastFallOfRisk || !mover.have_room(mover.residents(weakest), donor))
+    return;
+  if (const NodeId to = best_spare(mover, donor); to != kNoNode)
+    mover.move(mover.residents(donor), to, "other copies need that machine more");
+}
+
+}  // namespace myelin

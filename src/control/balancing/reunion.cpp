@@ -1,0 +1,92 @@
+#include "control/balancing/reunion.h"
+
+#include <map>
+
+namespace myelin {
+namespace {
+
+std::map<NodeId, Copies> by_node(const Mover& mover, const Copies& copies) {
+  std::map<NodeId, Copies> pieces;
+  for (const CopyId copy : copies) pieces[mover.node_of(copy)].push_back(copy);
+  return pieces;
+}
+
+// For each keeper whose copies are apart, and could all move now.
+std::vector<Copies> scattered_copies(const Mover& mover) {
+  std::map<NodeId, Copies> by_keeper;
+  for (const NodeId node : mover.busy_nodes()) {
+    for (const CopyId copy : mover.residents(node)) {
+      if (!mover.restraint[copy].unloaded && mover.is_cheap_to_move(copy))
+        by_keeper[mover.context.placement.staying(copy.module)[copy.slot]].push_back(copy);
+    }
+  }
+  std::vector<Copies> found;
+  for (auto& [keeper, copies] : by_keeper) {
+    const auto is_elsewhere = [&, first = mover.node_of(copies[0])](CopyId copy) {
+      return mover.node_of(copy) != first;
+    };
+    const auto is_moving = [&](CopyId copy) { return mover.restraint.moving[mover.node_of(copy)]; };
+    if (std::ranges::any_of(copies, is_elsewhere) && std::ranges::none_of(copies, is_moving))
+      found.push_back(std::move(copies));
+  }
+  return found;
+}
+
+// To the best machine that then has no more than those stalls. It may have some of them already.
+bool gather(Mover& mover, const Copies& copies, double most_stalls, bool may_share, std::string_view why) {
+  // Of strain. So the larger part stays, unless another machine is clearly better.
+  constexpr double kOfMovingAll = 0.2;
+  const auto count = [](const Copies& some) { return static_cast<double>(some.size()); };
+  std::pair<double, NodeId> best{INFINITY, kNoNode};
+  for (NodeId to = 0; to < mover.run.nodes.size(); ++to) {
+    if (!mover.may_take(to) || !mover.gauge[to].known) continue;
+    Copies coming = copies;
+    const std::size_t there_already =
+        std::erase_if(coming, [&](CopyId copy) { return mover.node_of(copy) == to; });
+    Situation there = mover.feared_on(to, coming);
+    there.load = mover.most.load(to);
+    for (const CopyId copy : coming) there.load += mover.most.load_of(copy.module, to);
+    if (there.stalls() > most_stalls || there.load > kFullLoad || there.trails() ||
+        (!may_share && mover.residents(to).size() > there_already))
+      continue;
+    const double cost =
+        there.strain() + mover.drawbacks(coming, to) + kOfMovingAll * count(coming) / count(copies);
+    if (cost < best.first && mover.have_room(coming, to)) best = {cost, to};
+  }
+  if (best.second == kNoNode) return false;
+  for (const auto& [node, piece] : by_node(mover, copies)) {
+    if (node != best.second) mover.move(piece, best.second, why);
+  }
+  return true;
+}
+
+}  // namespace
+
+void mend_cut_loops(Mover& mover) {
+  constexpr std::string_view kWhy = "a short loop is cut";
+  for (const Copies& copies : scattered_copies(mover)) {
+    for (const Copies& group : mover.groups_of(copies)) {
+      const std::map<NodeId, Copies> pieces = by_node(mover, group);
+      const auto is_moving = [&](CopyId copy) { return mover.restraint.moving[mover.node_of(copy)]; };
+      if (pieces.size() == 1 || !mover.may_begin_a_move() || std::ranges::any_of(copies, is_moving)) continue;
+      // The loop is as slow as its worst machine already.
+      double most_stalls = Situation::kBearableStalls;
+      for (const auto& [node, piece] : pieces)
+        most_stalls = std::max(most_stalls, mover.feared_on(node, {}).stalls());
+      if (!gather(mover, copies, Situation::kBearableStalls, false, kWhy))
+        gather(mover, group, most_stalls, true, kWhy);
+    }
+  }
+}
+
+void reunite_copies(Mover& mover) {
+  // Of Restraint::Copy::moved, 10 s after a single move.
+  constexpr double kRested = 0.8;
+  constexpr double kMostStalls = 0.25;
+  for (const Copies& copies : scattered_copies(mover)) {
+    if (mover.restraint.moves_under_way == 0 && mover.moved(copies) <= kRested)
+      gather(mover, copies, kMostStalls, false, "its keeper's copies are apart");
+  }
+}
+
+}  // namespace myelin
