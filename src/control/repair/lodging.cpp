@@ -65,8 +65,9 @@ void lodge(std::vector<Holder>& holders, std::size_t slot, NodeId node) {
 NodeId third_disk(const RunContext& context, ModuleId module) {
   const std::vector<Holder>& holders = context.placement.holders[module];
   const bool has_one = computer(holders, 0) != holders[0].node || computer(holders, 1) != holders[1].node;
-  return context.running() && !has_one && is_light(*context.run, module) ? context.placement.reserve(module)
-                                                                         : kNoNode;
+  return context.running() && context.run->options.reserves && !has_one && is_light(*context.run, module)
+             ? context.placement.reserve(module)
+             : kNoNode;
 }
 
 entry::Place call_third_disks(const RunContext& context, const FailureDetector& detector) {
