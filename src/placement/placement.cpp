@@ -48,7 +48,8 @@ constexpr double kWorthWaiting = 7;  // messages a tick at a node, or 0.3 ms of 
 // Messages a tick, in and out, between a node and its own side. The other side doubles them. Under this, a
 // second way and a shorter one are worth their messages. See journal/dense-connectomes.md.
 constexpr double kDenseMessages = 12;
-constexpr double kSlowestRelayedMs = 2;  // one way: two such hops fit in kRelayedReach
+constexpr double kOneSidedMessages = 14;  // `tight` has up to 13, and was slower with sides
+constexpr double kSlowestRelayedMs = 2;   // one way: two such hops fit in kRelayedReach
 constexpr std::size_t kFewestPairsForSpare = 5;
 constexpr std::size_t kMostFullerDrafts = 5;
 constexpr std::size_t kQuicklyPlaced = 16;  // modules
@@ -113,6 +114,8 @@ Problem with_routes(Problem problem, const std::vector<Pair>& homes) {
     options.relayed = relayed < 0.9 * least;
     if (options.relayed) least = relayed;
   }
+  options.one_sided =
+      least >= kOneSidedMessages && problem.copies == 2 && leading_side(problem, homes).copies == 1;
   if (options.relayed || options.one_sided) options.departures = 1;
   problem.options = options;
   return problem;

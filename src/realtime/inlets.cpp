@@ -154,14 +154,14 @@ bool Inlets::has_one_side(FeedId feed) const {
 void Inlets::judge(Supplier& supplier, const Frame& frame) {
   constexpr Nanos kFramesInMean = 512;
   const Tick reach = context_.run->feeds[frame.feed].reach;
+  const Nanos gap = now_ - std::min(std::exchange(supplier.heard, view_.running() ? now_ : kMaxTime), now_);
   const bool was_in_time = supplier.in_time > 0;
   const bool in_time = frame.to + reach > context_.heard[frame.feed].to();
   supplier.in_time = in_time ? supplier.in_time + frame.to - frame.from : 0;
   if (reach >= kRelayedReach || !choice_.has_choice()) return;
   if (!in_time && choice_.is_one_sided()) choice_.note_trailing(supplier.node, frame);
-  if (was_in_time)
-    departure_gap_ +=
-        (std::min(now_ - supplier.contact, 2 * departure_gap_) - departure_gap_) / kFramesInMean;
+  if (was_in_time && view_.running())
+    departure_gap_ += (std::min(gap, 2 * departure_gap_) - departure_gap_) / kFramesInMean;
   if (!in_time && supplier.node == doubted_) rightly_doubted_at_ = std::min(now_, doubted_at_ + kDoubtGap);
   // A supplier that is only slow sets the pace of its whole side, so it is never overdue by that.
   const RunOptions& options = context_.run->options;
@@ -205,12 +205,9 @@ Nanos Inlets::starved(FeedId feed, Nanos since) {
 // Widens the supply of a link that is overdue, by the pace at which the run goes. Returns when it will be.
 Nanos Inlets::hedge(FeedId feed, Nanos since) {
   Inlet& inlet = inlets_[feed];
-  const Nanos gap = view_.running() ? std::max(departure_gap_, kTimetableTicks * kTickLength) : kAskGap;
+  const Nanos gap = view_.running() ? departure_gap() : kAskGap;
   if (has_one_side(feed)) {
-    const Tick batch = std::max(context_.run->feeds[feed].cadence.batch, kTimetableTicks);
-    const Nanos overdue =
-        std::min(since + 3 * gap / 2, inlet.suppliers[0].contact + gap * (batch + 2) / kTimetableTicks);
-    if (now_ < overdue) return overdue;
+    if (const Nanos overdue = since + 3 * gap / 2; now_ < overdue) return overdue;
     doubt(inlet.suppliers[0].node);
   }
   if (!inlet.relay || inlet.breadth == Supply::Breadth::kAll) return kNever;
@@ -219,6 +216,20 @@ Nanos Inlets::hedge(FeedId feed, Nanos since) {
   for (Supplier& supplier : inlet.suppliers) supplier.in_time = 0;
   review_suppliers();
   return kNever;
+}
+
+Nanos Inlets::departure_gap() const { return std::max(departure_gap_, kTimetableTicks * kTickLength); }
+
+// A module's wait shows too late for the lead to cover it, so a short link's silence counts by itself.
+void Inlets::watch_short_links() {
+  const Nanos longest = 2 * departure_gap() - kTickLength;
+  watch_at_ = now_ + longest;
+  for (const FeedId feed : open_) {
+    if (context_.run->feeds[feed].reach >= kRelayedReach || !has_one_side(feed)) continue;
+    const Supplier& supplier = inlets_[feed].suppliers[0];
+    const Nanos overdue = supplier.heard + longest;
+    now_ < overdue ? void(watch_at_ = std::min(watch_at_, overdue)) : doubt(supplier.node);
+  }
 }
 
 // All that comes from the node is heard from the other side too, or each link would have its own wait.
@@ -294,10 +305,12 @@ void Inlets::sweep() {
 
 Nanos Inlets::poll() {
   for (const msg::Want& want : std::exchange(context_.to_relay, {})) relay(want);
+  const bool watches = choice_.is_one_sided() && view_.running() && !open_.empty();
+  if (watches && now_ >= watch_at_) watch_short_links();
   const std::int64_t version = view_.placement->version;
   if (std::exchange(placement_version_, version) != version || now_ >= sweep_at_) sweep();
   for (auto& [node, subscribe] : std::exchange(wants_, {})) context_.send(node, std::move(subscribe));
-  return sweep_at_;
+  return watches ? std::min(sweep_at_, watch_at_) : sweep_at_;
 }
 
 }  // namespace myelin

@@ -52,6 +52,8 @@ class Inlets {
   void shut(FeedId feed);
   void relay(const msg::Want& want);
   Nanos hedge(FeedId feed, Nanos since);
+  Nanos departure_gap() const;
+  void watch_short_links();
   void doubt(NodeId node);
   bool note_frame(NodeId from, const Frame& frame);
   void take(FeedId id, Tick from, Tick to, ByteView data);
@@ -79,6 +81,7 @@ class Inlets {
   std::map<NodeId, msg::Subscribe> wants_;
   std::int64_t placement_version_ = 0;
   Nanos sweep_at_ = kNever;
+  Nanos watch_at_ = 0;
   Raster scratch_;
   std::vector<std::uint32_t> bitmap_;
 };

@@ -10,7 +10,8 @@ struct Supplier {
   msg::Leg leg = msg::Leg::kDirect;
   Nanos contact = INT64_MIN;  // when it was last asked, or sent a frame that fitted
   Nanos asked = INT64_MIN;
-  Tick in_time = 0;  // the ticks that it has sent in time since it last did not
+  Nanos heard = kMaxTime;  // when it last sent such a frame while the run was running
+  Tick in_time = 0;        // the ticks that it has sent in time since it last did not
 };
 
 // Whom a node hears one feed from.

@@ -143,7 +143,7 @@ TEST_P(FailingRelays, LostPacketsMakeNoTickLate) {
   EXPECT_EQ(run.late_ticks(), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(OneSided, FailingRelays, ::testing::Values(false));
+INSTANTIATE_TEST_SUITE_P(OneSided, FailingRelays, ::testing::Bool());
 
 TEST(DenseConnectome, CopiesThatMoveMakeNoTickLate) {
   for (const bool one_sided : {false, true}) {
