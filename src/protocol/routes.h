@@ -1,4 +1,4 @@
-// The way that a long link takes in a dense connectome. See "Relays and sides" in
+// The way that a long link takes in a dense connectome. See docs/internals/routes.md.
 // docs/internals/tick-path.md.
 #pragma once
 
