@@ -29,3 +29,30 @@ Any thread may sum a slice's next band. The first to be done claims it with one 
 A loser may wake many ticks later, in the middle of rows that are no longer due. So a step's rows are held by a count, and opening takes another buffer while they are. What else a sum reads changes only in ticks that may not overlap, and those wait for the losers.
 
 Hedges rank after all other tasks, so a node without idle threads makes none.
+
+## Measured
+
+Hedges were switched on and off within runs, on Zen 4 machines. First four regions in short loops, unpaced, on each of 36 machines by itself, where all seven threads are busy:
+
+| time stolen | machines | a tick with hedges, over one without |
+|---|---|---|
+| under 7% | 26 | 0.98 to 1.02 |
+| 7 to 15% | 6 | 0.95 to 1.0 |
+| 19 to 25% | 3 | 0.91 to 0.96 |
+| 31% | 1 | 0.83 |
+
+Then the full `lab`, which was bound by its network there, in ms a tick with the 95% error of the difference:
+
+| | with | without | error | cores, with over without |
+|---|---|---|---|---|
+| unpaced, `--stay` | 1.084 | 1.120 | 0.047 | 1.08, of which 3% is the pace |
+| unpaced, placed by hand | 1.121 | 1.121 | 0.034 | 1.03 |
+| paced but late, the same | 1.136 | 1.151 | 0.067 | 1.01 |
+
+So hedges gain on just the machines that make ticks late, but they have shown nothing in the main job yet, and they cost about 3% of its cores.
+
+## Wrong guesses
+
+- That the stalls add up as the profiles suggest, which would have made a bad machine four times slower. With a quarter stolen it took 1.5 times as long as a quiet one, where 1.33 is its share.
+- That compute threads which give way at once, at `SCHED_IDLE`, would now pay, since being preempted costs less. Pings between the machines took the same time with that, with a niceness of 15, and with the receiving thread at `SCHED_FIFO`.
+  Their medians were 2.2 to 7.9 ms, by machine, so the delay is the host's.
