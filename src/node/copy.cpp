@@ -131,6 +131,13 @@ bool Copy::old_chunks_wait() const {
          (fetcher_.has_source() && tail().end() + kLongestReach < context_.progress.saved);
 }
 
+// A command would not wait for as long as old chunks may.
+Refill Copy::refill() const {
+  const bool waits =
+      role() == HolderRole::kPrimary && chunk_store_.checked() < chunk_store_.archived() && old_chunks_wait();
+  return waits && chunk_store_.refill() == Refill::kNone ? Refill::kUnderWay : chunk_store_.refill();
+}
+
 CopyFacts Copy::facts() const {
   const Holder* holder = context_.placement.find(module_, context_.self);
   const Tick saved = context_.progress.saved;
@@ -278,7 +285,7 @@ void Copy::poll(Tick paced_limit, bool memory_is_short) {
   pages_.poll(tail(), held(), computation_ ? std::optional(computation_->bound_for()) : std::nullopt);
   // Saving waits for none of this. Once the run is over, the archive does it.
   if (keeps_record() && !context_.progress.over() && files_lacking() == 0 && !old_chunks_wait())
-    snapshots_.complete();
+    snapshots_.complete(awaits_refill(chunk_store_.checked()) ? chunk_store_.checked() : kMaxTick);
   if (computation_) handover_.poll(*computation_);
   if (computation_ && head_start_.orders_base(computation_->tick())) computation_->ask_for_checkpoint();
   if (computation_) computation_->poll(conditions());
@@ -408,6 +415,7 @@ void Copy::receive(NodeId from, const msg::Fetch& fetch) {
   // Two holders that have both lost their pages would take each other's tails, and lose blocks by it.
   if (fetch.from < 0 && pages_.lacking(*tail().checkpoints().front()) > 0) return;
   shipper_.receive(from, fetch);
+  reserve_.receive(from, fetch);
   handover_.receive(from, fetch);
   // Recomputing from an old checkpoint would take the asker's machine seconds at full load.
   const Holder* asker = context_.placement.find(module_, from);
@@ -487,13 +495,14 @@ msg::CopyReport Copy::report(std::size_t most_blocks) const {
                           .follows = computation_ && computation_->follows(),
                           .head_start = head_start_.is_on() ? newest().start() : kMaxTick,
                           .ticks_on_time = computation_ ? computation_->ticks_on_time() : 0}};
+  report.status.refill = refill();
   if (log_.error().empty() && !confirmation_.wrong() && files_lacking() == 0) {
     // Two other disks may save a block before this one has it, and its digest is still to be compared.
     const bool has_others =
         computation_ && std::ranges::any_of(context_.placement.extras(module_), &Holder::is_guest);
-    report.blocks =
-        summarize_unsaved(context_, newest(), has_others ? newest().reach() : report.status.durable,
-                          confirmation_.rhythm(), most_blocks);
+    report.blocks = summarize_unsaved(
+        context_, newest(), std::min(has_others ? newest().reach() : report.status.durable, reserve_.limit()),
+        confirmation_.rhythm(), most_blocks);
   }
   return report;
 }

@@ -4,6 +4,7 @@
 #include "node/computation.h"
 #include "node/confirmation.h"
 #include "node/lead_handover.h"
+#include "node/reserve_watch.h"
 #include "node/shipper.h"
 #include "node/shipping.h"
 #include "node/tail_fetcher.h"
@@ -81,6 +82,7 @@ class Copy {
   // Blocks from that tick on, if the tail still has them. None unless they are confirmed or vouched for.
   std::optional<std::vector<BlockPtr>> recent_blocks(Tick from, const SavedDigest& vouched = {}) const;
   void doubt(Tick position) { chunk_store_.doubt(position); }
+  bool awaits_refill(Tick position) const { return chunk_store_.awaits_refill(position); }
 
  private:
   Tail& tail() const { return log_.tail(module_); }
@@ -108,6 +110,7 @@ class Copy {
   bool young() const;
   bool awaits_home() const;
   bool old_chunks_wait() const;
+  Refill refill() const;
   CopyFacts facts() const;
   Computation::Conditions conditions() const;
 
@@ -132,6 +135,7 @@ class Copy {
   const bool learns_ = learns(*context_.run, module_);
   SnapshotStore snapshots_{context_, module_};
   Shipper shipper_;
+  ReserveWatch reserve_{context_, module_};
   StateAssembly pieces_;
   LeadHandover handover_{context_, module_};
   HeadStart head_start_{context_, log_, module_};

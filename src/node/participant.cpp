@@ -23,7 +23,7 @@ Participant::Participant(Host& host, NodeId self, std::shared_ptr<const Blueprin
   const RunOptions& options = context_.run->options;
   host.impair_links({options.link_delay, options.link_jitter, options.link_loss});
   for (const ModuleId module : log_.modules()) open_copy(module);
-  if (founding || !options.reserves) strays_until_ = kMaxTick;
+  if (founding || (!options.reserves && options.quiet_reserves_from == kMaxTick)) strays_until_ = kMaxTick;
   lifeline_.on_disk(
       host, DiskLane::kArchive, [run = id()](Files& files) { return read_outcome(files, run); },
       [this](const std::optional<Outcome>& outcome, const std::string& /*error*/) {
@@ -51,7 +51,11 @@ void Participant::receive(Peer from, Message& message) {
     copies_due_at_ = INT64_MIN;
   }
   std::visit(Overloaded{
-                 [&](const msg::Read& read) { server_.receive(from, read); },
+                 [&](const msg::Read& read) {
+                   if (read.purpose != msg::Read::Purpose::kRecompute) return server_.receive(from, read);
+                   MYELIN_WELL_FORMED(!is_client(from));
+                   refiller_.receive(from, read);
+                 },
                  [&](msg::Offers& offers) { member_.receive(from, offers); },
                  [&](const msg::Resume& resume) { member_.receive(resume); },
                  [&](const msg::Restoring& restoring) {
@@ -100,12 +104,13 @@ void Participant::from_node(NodeId from, Message& message) {
                                            : to_tail(shipment.module, shipment);
                  },
                  [&](msg::Items& items) {
-                   if (mender_.receive(from, items)) return;
+                   if (refiller_.receive(from, items) || mender_.receive(from, items)) return;
                    items.stream == kLogStream ? member_.receive(from, items) : to_copy(items.stream, items);
                  },
                  [&](const msg::FileRequest& request) { file_server_.receive(from, request); },
                  [&](msg::FileCopy& file) {
-                   if (!mender_.receive(from, file)) to_tail(file.id.module, file);
+                   if (!refiller_.receive(from, file) && !mender_.receive(from, file))
+                     to_tail(file.id.module, file);
                  },
                  [&](msg::Bulletin& bulletin) { hear(from, bulletin); },
                  [&](const auto& /*for_clients*/) { throw DecodeError("a message that no node takes"); },
@@ -172,7 +177,8 @@ void Participant::follow_placement() {
   reserved_.clear();
   for (const auto& [module, node] : context_.placement.reserves) {
     // That of a light module is a guest, for as long as it is needed.
-    if (node == context_.self && !is_light(*context_.run, module)) reserved_.push_back(module);
+    if (node == context_.self && !(context_.run->options.reserves && is_light(*context_.run, module)))
+      reserved_.push_back(module);
   }
 }
 
@@ -249,6 +255,8 @@ void Participant::poll_parts() {
   const bool memory_is_short = keep_tails_in_budget() && (!progress().over() || disk_lags);
   if (reporter_.informed()) poll_copies(port_.paced_limit(), memory_is_short);
   if (reporter_.informed() && in_progress()) mender_.poll();
+  if (reporter_.informed()) refiller_.poll();
+  if (reporter_.informed()) trimmer_.poll();
   poll_reserves(memory_is_short);
   remove_stray_pages();
   port_.flush();
@@ -390,7 +398,7 @@ void Participant::repair(const msg::Inspection& found, const archive::Inventory&
   for (const HeldItems& held : found.held) intact.insert(held.stream);
   if (!intact.contains(kLogStream)) member_.doubt(found.request.entry);
   for (auto& [module, copy] : copies_) {
-    if (!intact.contains(module) && found.request.tick >= context_.run->options.first_tick)
+    if (!intact.contains(module) && found.request.tick >= kept_from(context_.run->options, progress().saved))
       copy.doubt(found.request.tick);
   }
 }
@@ -418,7 +426,8 @@ void Participant::repair_logs(const msg::Inspection& found, const archive::Inven
   if (found.request.brief) member_.doubt(first_missing(kLogStream, 0));
   for (auto& [module, copy] : copies_) {
     if (found.request.brief && inventory.archived.trouble.empty()) {
-      Tick missing = first_missing(module, context_.run->options.first_tick);
+      Tick missing = std::max(first_missing(module, context_.run->options.first_tick),
+                              kept_from(context_.run->options, progress().saved));
       while (inventory.holding(module).has_chunk(missing) ||
              inventory.archived.holds({archive::RepairUnit::Kind::kChunk, module, missing}))
         missing += kChunkTicks;
@@ -465,7 +474,7 @@ bool Participant::has_pages() const {
 
 bool Participant::settled() const {
   return progress().over() && stored_outcome_ == outcome_version() && outcome_writes_ == 0 && log_.idle() &&
-         member_.settled() &&
+         member_.settled() && trimmer_.idle() &&
          std::ranges::all_of(copies_, [](const auto& copy) { return copy.second.settled(); });
 }
 
@@ -480,8 +489,9 @@ void Participant::describe(const msg::StatusRequest& request, msg::Status& statu
   status.trouble = trouble();
   status.disk.free = context_.free_disk;
   const unsigned archived = status.disk.archive_trouble.empty() ? context_.run->options.archive_copies() : 0;
+  const bool drops = kept_from(context_.run->options, progress().saved) > context_.run->options.first_tick;
   for (const auto& [stream, bytes] : context_.growth)
-    status.disk.growth += stream == kLogStream ? bytes : bytes * share_on_nodes(archived);
+    status.disk.growth += stream == kLogStream ? bytes : drops ? 0 : bytes * share_on_nodes(archived);
   const Blueprint& run = *context_.run;
   if (request.lacks_roster_of(run)) status.roster = msg::Roster::of(run);
   status.replica = {.generation = run.generation};

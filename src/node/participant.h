@@ -5,10 +5,12 @@
 #include "node/file_server.h"
 #include "node/mender.h"
 #include "node/record_server.h"
+#include "node/refill/refiller.h"
 #include "node/reporter.h"
 #include "node/reserve.h"
 #include "node/roster_keeper.h"
 #include "node/tail_memory.h"
+#include "node/trimmer.h"
 
 namespace myelin {
 
@@ -92,6 +94,8 @@ class Participant {
   RecordServer server_;
   FileServer file_server_{context_, copies_};
   Mender mender_{context_};
+  Trimmer trimmer_{context_};
+  Refiller refiller_{context_};
   Reporter reporter_;
   RosterKeeper roster_{context_};
 

@@ -203,6 +203,8 @@ void RecordServer::conclude(Peer peer, msg::Items none, Bytes message, bool expe
   if (expected) doubt(none);
   // A member that has restarted may yet learn that these entries are committed.
   if (none.stream == kLogStream) none.limit = member_.entries();
+  const auto copy = copies_.find(none.stream);
+  if (copy != copies_.end() && copy->second.awaits_refill(none.from)) none.refill = Refill::kUnderWay;
   context_.send(peer, std::move(none), Channel::kPast);
 }
 

@@ -239,6 +239,7 @@ void check(const Blueprint& run, const msg::Bulletin& bulletin) {
   MYELIN_WELL_FORMED(!bulletin.echo || (is_time(bulletin.echo->sent) && is_time(bulletin.echo->held)));
   check_progress(run, bulletin.progress);
   check_members(run, bulletin.members);
+  MYELIN_WELL_FORMED(bulletin.refiller == kNoNode || is_node(run, bulletin.refiller));
   for (const auto& [version, move] : bulletin.placement.moves) check(run, move);
   for (const msg::Notice& notice : bulletin.notices) check(run, notice);
 }

@@ -6,6 +6,7 @@
 
 #include "control/balancing/outlook.h"
 #include "control/repair/lodging.h"
+#include "control/repair/losses.h"
 #include "control/repair/memory_budget.h"
 
 namespace myelin {
@@ -45,7 +46,7 @@ class PlacementRepair {
     const bool has_source =
         context_.progress.saved == run_.options.first_tick ||
         std::ranges::any_of(nodes_, [&](NodeId node) { return detector_.has_saved_state(module, node); });
-    if (!has_source) return context_.placement.holders[module];
+    if (!has_source && !falls_back_on_reserve()) return context_.placement.holders[module];
     std::erase_if(nodes_, [&](NodeId node) { return visit_of(node) != Visit::kNone && !visits(node); });
 
     // The standby has the state already, so it computes.
@@ -205,8 +206,9 @@ class PlacementRepair {
     const auto cost = [&](NodeId node) {
       // A reserve was not chosen for computing, so its head start counts only for a little.
       const bool is_reserve = node == context_.placement.reserve(module_);
-      const bool holds = !is_reserve && std::ranges::find(nodes_, node) != nodes_.end();
       const double load = load_with_module(node, slot);
+      const bool has_only_state = !detector_.up(nodes_[0]) && !detector_.up(nodes_[1]) && load <= 1;
+      const bool holds = (!is_reserve || has_only_state) && std::ranges::find(nodes_, node) != nodes_.end();
       // Writing whole tails at once would hold up a member's syncs.
       const bool is_member = std::ranges::find(context_.members, node) != context_.members.end();
       // The plan does not say how much of a module's memory is its tail, which a standby needs too.
@@ -248,6 +250,21 @@ class PlacementRepair {
     const NodeId node =
         reserve != kNoNode && sound(reserve) && apart(reserve, slot) ? reserve : substitute(slot);
     if (node != kNoNode) nodes_.push_back(node);
+  }
+
+  // No holder that answers has the saved state. One that is a little behind can compute it, and so can the
+  // reserve, which is called before it has said how far it is.
+  bool falls_back_on_reserve() {
+    if (!context_.running()) return false;
+    const NodeId reserve = context_.placement.reserve(module_);
+    if (reserve != kNoNode && sound(reserve) && std::ranges::count(nodes_, reserve) == 0) {
+      nodes_.push_back(reserve);
+      return true;
+    }
+    return std::ranges::any_of(nodes_, [&](NodeId node) {
+      const CopyStatus* status = detector_.status(module_, node);
+      return status != nullptr && is_near_saved(context_, *status);
+    });
   }
 
   // The substitute will take many seconds to fetch the pages, and saving need not wait for that.

@@ -172,7 +172,7 @@ def test_a_record_is_recomputed_though_a_reserve_had_the_state(cli):
         lab.lose_disk(index)
     cli.wait_for_saved("run", lost_at + 1500)
     lab.start(3, 4)
-    command.wait_for("this command recomputes")
+    command.wait_for("the nodes have found or recomputed module m")
     await_verified(cli, "run")
     cli("stop", "run")
     assert "failed with" not in command.wait(1)

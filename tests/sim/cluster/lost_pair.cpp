@@ -2,9 +2,7 @@
 // the record. No reader may be refused meanwhile.
 #include "sim/cluster/lost_pair.h"
 
-#include "sim/cluster/audit.h"
 #include "sim/cluster/trial.h"
-#include "sim/cluster/violation.h"
 
 namespace myelin::sim {
 
@@ -29,6 +27,11 @@ Scenario lost_pair_scenario(std::uint64_t seed) {
   if (!options.reserves) options.quiet_reserves_from = 0;
   for (Tick tick = options.first_tick; random.chance(0.8);)
     options.snapshots.push_back(tick += random.between(10, 150) * kBlockTicks);
+  // An unpaced run is not over before it has reserves, and one node can still recompute every tail in a
+  // second.
+  if (!options.paced)
+    scenario.speed.step =
+        random.between(150, 250) * kMicrosecond * scenario.speed.compute_threads / setup.model.part_count();
   scenario.setup = std::make_shared<const Setup>(std::move(setup));
   return scenario;
 }
@@ -37,6 +40,9 @@ void Trial::lose_a_pair() {
   constexpr std::array<NodeId, 2> kPair{3, 4};
   Random& random = cluster_.random();
   const Tick first = cluster_.setup().options.first_tick;
+  cluster_.await("reserves", 5 * kSecond,
+                 [&] { return cluster_.placement().reserves.size() == cluster_.placement().holders.size(); });
+  world().run_for(kSecond / 2);
   await_ticks(random.between(first + kChunkTicks / 2, operator_.wanted - kChunkTicks / 2));
   if (finished()) return finish();
 
@@ -46,12 +52,11 @@ void Trial::lose_a_pair() {
   // Blocks that they had vouched for may still be saved.
   world().run_for(800 * kMillisecond);
   const Tick stalled = cluster_.progress().saved;
-  if (world().run_until([&] { return cluster_.progress().saved > stalled || finished(); }, 5 * kSecond)) {
+  cluster_.await("saving without both holders", 5 * kSecond,
+                 [&] { return cluster_.progress().saved > stalled || finished(); });
+  if (cluster_.progress().saved > stalled) {
     cluster_.tally().times["saving again without both holders"].push_back(world().now() - lost_at);
-    if (cluster_.progress().saved > stalled)
-      for (const NodeId node : kPair) cluster_.destroy(node);
-  } else {
-    require(false, "saving has stood still at tick {} since both holders were lost", stalled);
+    for (const NodeId node : kPair) cluster_.destroy(node);
   }
   cluster_.start_all();
   cluster_.degraded = kPair[0];

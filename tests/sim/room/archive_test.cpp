@@ -226,17 +226,13 @@ TEST_P(Archive, OutlastsALostDiskInTheRunAndEveryHolderAfterIt) {
   expect_whole();
 }
 
-TEST_P(Archive, ItsDamageIsNamedAndMendedFromANode) {
+TEST_P(Archive, ItsDamageIsNamedAndMendedFromANodeOrRecomputed) {
   site.found(end);
   world.run_for(10 * kSecond);
   const std::string path = layout::chunk(run, 1, kChunkTicks);
   share->disk.damage("0" + path.substr(path.find('/')), Disk::Damage::kFlipBit);
   EXPECT_THAT(site.verify(), testing::HasSubstr("module m1, ticks 4096 to 8191"));
-  if (replicated) {
-    EXPECT_THROW(read_items(site), RunError);
-  } else {
-    expect_whole();
-  }
+  expect_whole();
 }
 
 TEST_P(Archive, GivesAResumedRunNothingOfAnAbandonedHistory) {
