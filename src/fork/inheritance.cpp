@@ -69,20 +69,41 @@ class PastWriter {
   PastWriter(const Setup& fork, const NodeDisks& disks, const ParentRecord& parent)
       : fork_(fork), disks_(disks), parent_(parent) {}
 
-  void take_module(const Snapshot& snapshot) {
+  // Chunk by chunk, since a parent with `--keep` may have to recompute them, for all modules together.
+  void take_modules(std::span<const Snapshot> snapshots) {
+    const RunOptions& options = fork_.options;
+    const auto start_of = [](const Snapshot& one) { return round_down(one.checkpoint->tick, kChunkTicks); };
+    const Tick kept = kept_from(options, round_down(options.forked_at.value(), kBlockTicks));
+    Tick from = kept;
+    Tick last = from - kChunkTicks;
+    for (const Snapshot& snapshot : snapshots) {
+      from = std::min(from, std::max(start_of(snapshot) - kChunkTicks, options.first_tick));
+      last = std::max(last, start_of(snapshot));
+    }
+    std::vector<std::pair<ParentRecord::NextChunk, Digest>> streams;
+    streams.reserve(snapshots.size());
+    for (const Snapshot& snapshot : snapshots)
+      streams.emplace_back(parent_.read(snapshot.checkpoint->module, from, snapshot.checkpoint->tick), 0);
+    for (Tick chunk = from; chunk <= last; chunk += kChunkTicks) {
+      for (std::size_t index = 0; const Snapshot& snapshot : snapshots) {
+        auto& [next_chunk, previous] = streams[index++];
+        if (chunk == start_of(snapshot)) take_tail(snapshot, next_chunk(), previous);
+        if (chunk >= start_of(snapshot)) continue;
+        archive::PutChunk whole{snapshot.checkpoint->module, chunk, next_chunk()};
+        previous = decode_record_block(whole.items.back()).digest;
+        const Homes& homes = fork_.plan.homes[whole.stream];
+        if (chunk >= kept)
+          options.archive_replicated ? store_in_archive(std::move(whole)) : store(homes, std::move(whole));
+      }
+    }
+  }
+
+  // `items` are those of its chunk before the checkpoint, and `previous` is the digest before them.
+  void take_tail(const Snapshot& snapshot, std::vector<Bytes> items, Digest previous) {
     const Checkpoint& base = *snapshot.checkpoint;
     const Homes& homes = fork_.plan.homes[base.module];
-    const Tick start = round_down(base.tick, kChunkTicks);
-    const auto next_chunk = parent_.read(base.module, fork_.options.first_tick, base.tick);
-    Digest previous = 0;
-    for (Tick chunk = fork_.options.first_tick; chunk < start; chunk += kChunkTicks) {
-      std::vector<Bytes> items = next_chunk();
-      previous = decode_record_block(items.back()).digest;
-      archive::PutChunk whole{base.module, chunk, std::move(items)};
-      fork_.options.archive_replicated ? store_in_archive(std::move(whole)) : store(homes, std::move(whole));
-    }
     Snapshot tail{snapshot.checkpoint};
-    for (Tick from = start; Bytes & item : next_chunk()) {
+    for (Tick from = round_down(base.tick, kChunkTicks); Bytes & item : items) {
       Block block = from_record(base.module, std::exchange(from, from + kBlockTicks), std::move(item),
                                 snapshot.blocks.front()->intake.size());
       block.previous = std::exchange(previous, block.digest);
@@ -144,7 +165,10 @@ class PastWriter {
 void inherit(const Setup& fork, const NodeDisks& disks, const ParentRecord& parent,
              const std::vector<Snapshot>& snapshots, std::span<const entry::Seal> planned) {
   PastWriter writer(fork, disks, parent);
-  for (const Snapshot& snapshot : snapshots) writer.take_module(snapshot);
+  // Each open stream holds megabytes.
+  const std::size_t at_once = fork.options.keep > 0 ? snapshots.size() : 1;
+  for (std::size_t first = 0; first < snapshots.size(); first += at_once)
+    writer.take_modules(std::span(snapshots).subspan(first, at_once));
   writer.take_log(snapshots, planned);
   writer.await_writes(0);
 }
