@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import gymnasium
 import myelin
 import numpy as np
 
@@ -23,16 +24,14 @@ def balanced(g: float, rate: float) -> myelin.Model:
     return model
 
 
-def sweep(threads: int) -> Iterator[float]:
+def sweep(**workers: Any) -> Iterator[float]:
     """Each trial's rate. 500 cells for a second, in 100 models."""
-    for result in myelin.trials(None, 1000, variants=(balanced(*point) for point in GRID), threads=threads):
+    for result in myelin.trials(None, 1000, variants=(balanced(*point) for point in GRID), **workers):
         yield len(result.spikes.tick) / 500
 
 
-def evolution(threads: int) -> Iterator[float]:
+def evolution(**workers: Any) -> Iterator[float]:
     """Each candidate's steps of 20 ms with CartPole upright, in five generations of 24."""
-    import gymnasium
-
     model = myelin.Model(seed=1)
     brain = model.module("brain", interventions={"deadline": 0, "delay": 0})
     senses = brain.population("senses", 160, "SpikeSourcePoisson", params={"rate": 0})
@@ -59,15 +58,13 @@ def evolution(threads: int) -> Iterator[float]:
     random, mean = np.random.default_rng(0), np.zeros((8, 2))
     for generation in range(5):
         genes = mean + 0.4 * random.normal(size=(24, 8, 2))
-        results = myelin.trials(
-            model, 4000, seeds=[generation], variants=map(candidate, genes), threads=threads
-        )
+        results = myelin.trials(model, 4000, seeds=[generation], variants=map(candidate, genes), **workers)
         fitness = [result.value for result in results]
         mean = genes[np.argsort(fitness)[-6:]].mean(axis=0)
         yield from fitness
 
 
-def fly(threads: int) -> Iterator[float]:
+def fly(**workers: Any) -> Iterator[float]:
     """Each trial's spikes. 138,000 cells with 15 million listed synapses, for a second, with 40 seeds."""
     size, count, random = 138_000, 15_000_000, np.random.default_rng(0)
     model = myelin.Model(seed=1)
@@ -78,7 +75,7 @@ def fly(threads: int) -> Iterator[float]:
         cells, cells, myelin.listed(ends[0], ends[1], random.choice([0.05, -0.1], count, p=[0.7, 0.3]), 2)
     )
     model.poisson(cells[:400], rate=100, weight=3)
-    for result in myelin.trials(model, 1000, seeds=range(40), threads=threads):
+    for result in myelin.trials(model, 1000, seeds=range(40), **workers):
         yield len(result.spikes.tick)
 
 
@@ -86,16 +83,18 @@ def main() -> None:
     jobs = {job.__name__: job for job in (sweep, evolution, fly)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--jobs", nargs="+", choices=jobs, default=list(jobs))
-    parser.add_argument("--threads", type=int, nargs="+", default=[1, 4])
+    parser.add_argument("--threads", type=int, nargs="*", default=[1, 4])
+    parser.add_argument("--processes", type=int, nargs="*", default=[4])
     options = parser.parse_args()
+    workers = [(kind, count) for kind in ("threads", "processes") for count in getattr(options, kind)]
     for name in options.jobs:
-        for threads in options.threads:
+        for kind, count in workers:
             began = time.perf_counter()
             figures, ends = zip(
-                *((each, time.perf_counter() - began) for each in jobs[name](threads)), strict=True
+                *((each, time.perf_counter() - began) for each in jobs[name](**{kind: count})), strict=True
             )
             print(
-                f"{name}, {threads} threads: {1000 * ends[-1] / len(ends):.1f} ms a trial in all, "
+                f"{name}, {count} {kind}: {1000 * ends[-1] / len(ends):.1f} ms a trial in all, "
                 f"the first after {ends[0]:.2f} s, mean result {np.mean(figures):.1f}",
                 flush=True,
             )

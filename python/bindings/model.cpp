@@ -8,6 +8,7 @@
 #include "interventions.h"
 #include "model/cells.h"
 #include "model/intervention.h"
+#include "model/probe_values.h"
 #include "model/sensor_reach.h"
 
 namespace myelin::python {
@@ -41,19 +42,31 @@ py::dict describe_sensor(const Model& model, const Sensor& sensor) {
                   "modules"_a = py::frozenset(py::cast(modules_reached(model, sensor))));
 }
 
-py::dict describe_actuator(const Actuator& actuator) {
+bool has_units(const Model& model, const Group& group) {
+  return std::ranges::all_of(group.ranges, [&](NeuronRange range) {
+    return !population_of(model.modules[group.module], range.first).own;
+  });
+}
+
+py::dict describe_actuator(const Model& model, const Actuator& actuator) {
   return py::dict("name"_a = actuator.name, "module"_a = actuator.from.module,
-                  "channels"_a = actuator.channels);
+                  "channels"_a = actuator.channels, "variable"_a = actuator.variable,
+                  "has_units"_a = has_units(model, actuator.from));
 }
 
 py::dict describe_probe(const Model& model, const Probe& probe) {
   const std::uint32_t steps = model.steps_of(probe.of);
-  const bool has_units = std::ranges::all_of(probe.of.ranges, [&](NeuronRange range) {
-    return !population_of(model.modules[probe.of.module], range.first).own;
-  });
+  std::vector<std::pair<NeuronId, NeuronId>> ranges;
+  ranges.reserve(probe.of.ranges.size());
+  for (const auto [first, last] : probe.of.ranges) ranges.emplace_back(first, last);
+  std::vector<std::string> names;
+  for (std::size_t column = 0; !probe.is_by_neuron() && column < probe.columns(); ++column)
+    names.push_back(column_name(probe, column));
   return py::dict("module"_a = probe.of.module, "first"_a = probe.of.ranges.front().first,
                   "size"_a = probe.of.size(), "variable"_a = probe.variable,
-                  "every"_a = in_ms(probe.interval(steps), steps), "has_units"_a = has_units);
+                  "every"_a = in_ms(probe.interval(steps), steps),
+                  "has_units"_a = !probe.projection && has_units(model, probe.of),
+                  "ranges"_a = py::tuple(py::cast(ranges)), "names"_a = py::tuple(py::cast(names)));
 }
 
 py::dict describe_projection(const Projection& projection) {
@@ -68,7 +81,7 @@ py::dict describe_run(const RunFolder& folder) {
   const auto& options = folder.manifest().options;
   const auto started = options.find(kStartedOption);
   return py::dict("started"_a = started == options.end() ? "" : started->second, "id"_a = folder.setup()->id,
-                  "first_tick"_a = folder.setup()->options.first_tick,
+                  "first_tick"_a = first_live_tick(*folder.setup()),
                   "paced"_a = folder.setup()->options.paced, "lockstep"_a = folder.setup()->options.lockstep,
                   "fork"_a = json_text(fork_facts(*folder.setup()), -1),
                   **describe_model(folder.setup()->model));
@@ -137,7 +150,7 @@ py::dict describe_model(const Model& model) {
       "seed"_a = model.seed, "modules"_a = describe_each(model.modules, describe_module),
       "projections"_a = describe_each(model.projections, describe_projection),
       "sensors"_a = describe_each(sensors, std::bind_front(describe_sensor, std::cref(model))),
-      "actuators"_a = describe_each(model.actuators, describe_actuator),
+      "actuators"_a = describe_each(model.actuators, std::bind_front(describe_actuator, std::cref(model))),
       "probes"_a = describe_each(model.probes, std::bind_front(describe_probe, std::cref(model))));
 }
 

@@ -57,7 +57,7 @@ py::tuple take_record(HeldTrial& trial) {
   };
   py::dict probed;
   for (std::size_t index = 0; index < probes.size(); ++index)
-    probed[py::int_(index)] = table(probes[index], trial.model->probes[index].of.size());
+    probed[py::int_(index)] = table(probes[index], trial.model->probes[index].columns());
   py::dict moved;
   for (std::size_t index = 0; const Actuator& actuator : trial.model->actuators)
     moved[py::str(actuator.name)] = table(actuators[index++], actuator.channels);

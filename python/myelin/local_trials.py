@@ -1,12 +1,11 @@
 """Many short runs of a model, side by side in this process. docs/guide/trials.md has examples."""
 
-import itertools
+import copy
 import operator
 import os
 import threading
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,6 +15,7 @@ from numpy.typing import ArrayLike, NDArray
 from . import _arrays, _core
 from ._core import InputError, RunError
 from ._intervening import Intervening
+from ._side_by_side import Stop, in_processes, on_threads
 from ._waiting import in_slices, in_thread
 from ._weights import SynapseKeys
 from .model import Model, model_file
@@ -59,9 +59,7 @@ class _Loaded:
 class Trial(Intervening[None]):
     """One trial, as a variant gets it at tick 0. Its methods are those of a connection in lock-step."""
 
-    def __init__(
-        self, loaded: _Loaded, core: _core.Trial, ticks: int, seed: int, stop: threading.Event
-    ) -> None:
+    def __init__(self, loaded: _Loaded, core: _core.Trial, ticks: int, seed: int, stop: Stop) -> None:
         self.info, self.seed = loaded.info, seed
         self._loaded, self._keys, self._ticks, self._stop = loaded, loaded.keys, ticks, stop
         self._core: _core.Trial | None = core
@@ -123,9 +121,12 @@ Variant = ModelOrFile | Callable[[Trial], Any] | None
 @dataclass(frozen=True)
 class _Plan:
     variant: int
-    seed: int
-    loaded: _Loaded
+    seed: int | None  # by default the model's
+    model: _Loaded | ModelOrFile
     function: Callable[[Trial], Any] | None
+
+    def load(self) -> _Loaded:
+        return self.model if isinstance(self.model, _Loaded) else _Loaded(self.model)
 
 
 class Trials:
@@ -138,7 +139,11 @@ class Trials:
         seeds: Iterable[int] | None,
         variants: Iterable[Variant] | None,
         threads: int | None,
+        processes: int | None,
     ) -> None:
+        self._processes = None if processes is None else operator.index(processes)
+        if self._processes is not None and (self._processes < 1 or threads is not None):
+            raise InputError(f"processes takes the place of threads, and must be at least 1, not {processes}")
         self._ticks = _arrays.tick(ticks)
         self._threads = len(os.sched_getaffinity(0)) if threads is None else operator.index(threads)
         self._seeds = None if seeds is None else [operator.index(seed) for seed in seeds]
@@ -168,6 +173,8 @@ class Trials:
 
     def step(self, n: int, samples: Mapping[str, Any] | None = None) -> Values:
         """Takes all trials `n` ticks further. A sensor has a row for each trial, and so has each actuator."""
+        if self._processes:
+            raise InputError("trials that step together stay in this process: give threads, not processes")
         if self._stepped is None:
             self._stepped = self._begin_all()
         self._check_whole()
@@ -196,22 +203,26 @@ class Trials:
                 self._interrupted = True
                 raise
 
-    def _plans(self) -> Iterator[_Plan]:
+    def _plans(self, loads_later: bool = False) -> Iterator[_Plan]:
         for index, variant in enumerate(self._variants):
+            model: _Loaded | ModelOrFile
+            function = None
             if isinstance(variant, Model | str | os.PathLike):
-                loaded, function = _Loaded(variant), None
+                # A generator may change one model again and again.
+                model = copy.deepcopy(variant) if loads_later else _Loaded(variant)
             elif variant is not None and not callable(variant):
                 raise InputError(f"variant {index} is neither a model nor a function of a trial: {variant!r}")
             elif self._loaded is None:
                 raise InputError(f"variant {index} is no model, so trials() needs one")
             else:
-                loaded, function = self._loaded, variant
-            for seed in [loaded.info.seed] if self._seeds is None else self._seeds:
-                yield _Plan(index, seed, loaded, function)
+                model, function = self._loaded, variant
+            for seed in [None] if self._seeds is None else self._seeds:
+                yield _Plan(index, seed, model, function)
 
-    def _begin(self, plan: _Plan, core: _core.Trial, stop: threading.Event) -> tuple[Trial, Any]:
-        core.restart(plan.seed)
-        trial = Trial(plan.loaded, core, self._ticks, plan.seed, stop)
+    def _begin(self, plan: _Plan, loaded: _Loaded, core: _core.Trial, stop: Stop) -> tuple[Trial, Any]:
+        seed = loaded.info.seed if plan.seed is None else plan.seed
+        core.restart(seed)
+        trial = Trial(loaded, core, self._ticks, seed, stop)
         return trial, plan.function(trial) if plan.function else None
 
     def _begin_all(self) -> list[tuple[_Plan, Trial, Any]]:
@@ -219,37 +230,31 @@ class Trials:
         if not plans:
             raise InputError("there are no trials to step")
         with ThreadPoolExecutor(self._threads) as pool:
-            cores = list(pool.map(lambda plan: _core.Trial(plan.loaded.core), plans))
-        return [(plan, *self._begin(plan, core, stop)) for plan, core in zip(plans, cores, strict=True)]
+            cores = list(pool.map(lambda plan: _core.Trial(plan.load().core), plans))
+        return [
+            (plan, *self._begin(plan, plan.load(), core, stop))
+            for plan, core in zip(plans, cores, strict=True)
+        ]
 
     def _run_all(self) -> Iterator[TrialResult]:
-        built, stop = threading.local(), threading.Event()
+        built = threading.local()
 
-        def run(plan: _Plan) -> TrialResult:
-            if getattr(built, "loaded", None) is not plan.loaded:
-                built.loaded = built.core = None  # or there would be two in memory
-                built.core, built.loaded = _core.Trial(plan.loaded.core), plan.loaded
+        def run(plan: _Plan, stop: Stop) -> TrialResult:
+            if getattr(built, "model", None) is not plan.model:
+                built.model = built.loaded = built.core = None  # or there would be two in memory
+                built.loaded = plan.load()
+                built.core, built.model = _core.Trial(built.loaded.core), plan.model
             try:
-                trial, value = self._begin(plan, built.core, stop)
+                trial, value = self._begin(plan, built.loaded, built.core, stop)
                 return trial._finish(plan.variant, value)
             except Exception as error:
-                error.add_note(f"in the trial of variant {plan.variant} with seed {plan.seed}")
+                seed = built.loaded.info.seed if plan.seed is None else plan.seed
+                error.add_note(f"in the trial of variant {plan.variant} with seed {seed}")
                 raise
 
-        pool, plans = ThreadPoolExecutor(self._threads), self._plans()
-        pending: deque[Future[TrialResult]] = deque()
-        try:
-            while True:
-                pending.extend(
-                    pool.submit(run, each)
-                    for each in itertools.islice(plans, 2 * self._threads - len(pending))
-                )
-                if not pending:
-                    return
-                yield pending.popleft().result()
-        finally:
-            stop.set()
-            pool.shutdown(wait=False, cancel_futures=True)
+        if self._processes:
+            return in_processes(run, self._plans(loads_later=True), self._processes)
+        return on_threads(run, self._plans(), self._threads)
 
 
 def trials(
@@ -259,10 +264,12 @@ def trials(
     seeds: Iterable[int] | None = None,
     variants: Iterable[Variant] | None = None,
     threads: int | None = None,
+    processes: int | None = None,
 ) -> Trials:
     """One trial of `ticks` for each variant and seed, in that order. Nothing is saved.
 
     A seed gives new noise, as a fork's does. A variant is a function that gets a Trial of `model` at tick 0,
-    or another model. If the function takes steps, the trial ends where they do.
+    or another model. If the function takes steps, the trial ends where they do. With `processes` in place
+    of threads, Python's own work is shared out too.
     """
-    return Trials(model, ticks, seeds, variants, threads)
+    return Trials(model, ticks, seeds, variants, threads, processes)

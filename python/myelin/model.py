@@ -4,9 +4,8 @@ import contextlib
 import os
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -17,32 +16,12 @@ from ._model_files import ModelFiles, Table
 from ._neuron_values import for_each_neuron
 from ._units import bare
 from ._waiting import in_thread
+from .population import Population as Population
 from .records import SensorKind
 from .rules import Number, Rule, Synapses
 
 Plasticity = Mapping[str, Any]
 Receptor = str | Mapping[str, float]
-
-
-@dataclass(frozen=True)
-class Population:
-    """A population, or a slice of one."""
-
-    name: str  # "module.population"
-    neurons: range
-
-    def __len__(self) -> int:
-        return len(self.neurons)
-
-    def __getitem__(self, index: int | slice) -> "Population":
-        chosen = self.neurons[index]
-        neurons = range(chosen, chosen + 1) if isinstance(chosen, int) else chosen
-        if neurons.step != 1:
-            raise InputError(f"a slice of {self.name} must be contiguous")
-        return Population(self.name, neurons)
-
-    def __str__(self) -> str:
-        return f"{self.name}[{self.neurons.start}:{self.neurons.stop}]"
 
 
 class Module:
@@ -65,10 +44,15 @@ class Module:
         initial: Mapping[str, Number | ArrayLike] | None = None,
         record: bool | None = None,
         shape: Sequence[int] | None = None,
+        ids: ArrayLike | None = None,
+        labels: Mapping[str, ArrayLike] | None = None,
     ) -> Population:
-        """A value is a number, a distribution, or a sequence with a number for each neuron."""
+        """A value is a number, a distribution, or a sequence with a number for each neuron.
+
+        `ids`, and each of the `labels`, have an entry for each neuron, by which where() finds them.
+        """
         params, initial = _per_neuron(params, size), _per_neuron(initial, size)
-        neurons = range(size)
+        population = Population.labelled(f"{self.name}.{name}", size, ids, labels)
         _append(
             self._table,
             "population",
@@ -80,7 +64,7 @@ class Module:
             initial=initial,
             record=record,
         )
-        return Population(f"{self.name}.{name}", neurons)
+        return population
 
 
 Group = str | Module | Population
@@ -247,12 +231,40 @@ class Model:
             delay=delay,
         )
 
-    def actuator(self, name: str, source: Group, *, tau: float, channels: int = 1) -> None:
-        _append(self._tables, "actuator", name=name, **{"from": source}, channels=channels, tau=tau)
+    def actuator(
+        self,
+        name: str,
+        source: Group,
+        *,
+        tau: float | None = None,
+        channels: int = 1,
+        variable: str | None = None,
+    ) -> None:
+        """Each channel gives its cells' rate, or their mean of a `variable`. Only that needs no `tau`."""
+        keys = {"from": source, "channels": channels, "tau": tau, "variable": variable}
+        _append(self._tables, "actuator", name=name, **keys)
 
-    def probe(self, of: Group, variable: str = "v", *, every: float | None = None) -> int:
-        """Returns the probe's index."""
-        _append(self._tables, "probe", of=of, variable=variable, every=every)
+    def probe(
+        self,
+        of: Group | int,
+        variable: str | None = None,
+        *,
+        every: float | None = None,
+        reduce: Literal["mean", "sum"] | None = None,
+        pairs: ArrayLike | None = None,
+    ) -> int:
+        """Of cells' variable, by default `v`, or of a projection's weights. Returns the probe's index.
+
+        `pairs` has rows of a source and a target, by default all that have a synapse, in ascending order.
+        """
+        if isinstance(of, int | np.integer):
+            if pairs is None and reduce is None:
+                synapses = self.synapses(int(of))
+                pairs = np.unique(np.column_stack([synapses.source, synapses.target]), axis=0)
+            keys: dict[str, object] = {"projection": of, "variable": variable}
+        else:
+            keys = {"of": of, "variable": "v" if variable is None else variable}
+        _append(self._tables, "probe", **keys, every=every, reduce=reduce, pairs=pairs)
         return len(self._tables["probe"]) - 1
 
     def save(self, path: str | os.PathLike[str]) -> Path:

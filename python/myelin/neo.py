@@ -94,7 +94,11 @@ def _signals(window: Window) -> Iterator[neo.AnalogSignal]:
     batches = list(window.run.probes(window.modules, window.start, window.stop))
     for index in sorted(batches[0].values) if batches else []:
         probe = window.run.info.probes[index]
-        populations, neurons = zip(*window.run.info.probed(index))
+        if probe.names:
+            columns = {"column": np.array(probe.names)}
+        else:
+            populations, neurons = zip(*window.run.info.probed(index))
+            columns = {"population": np.array(populations), "neuron": np.array(neurons)}
         yield neo.AnalogSignal(
             np.concatenate([batch.values[index] for batch in batches]),
             units=probe.unit,
@@ -102,5 +106,5 @@ def _signals(window: Window) -> Iterator[neo.AnalogSignal]:
             sampling_period=probe.every * pq.ms,
             name=probe.variable,
             module=window.run.info.modules[probe.module].name,
-            array_annotations={"population": np.array(populations), "neuron": np.array(neurons)},
+            array_annotations=columns,
         )

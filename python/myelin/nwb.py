@@ -23,7 +23,7 @@ from numpy.typing import DTypeLike, NDArray
 from ._by_neuron import Ints, Window, times_by_unit
 from ._core import VERSION, InputError
 from .connection import Connection, Modules
-from .records import Input, Lesion, SensorInfo, ValueBatch
+from .records import Input, Lesion, ProbeInfo, SensorInfo, ValueBatch
 
 _TICKS_PER_S = 1000.0
 _CHUNK_VALUES = 16_384
@@ -258,13 +258,21 @@ def _sampled_series(window: Window) -> Iterator[pynwb.TimeSeries]:
 
     for index, probe in enumerate(info.probes):
         if window.takes(probe.module):
-            neurons = f"neurons {probe.first} to {probe.first + probe.size - 1}"
-            about = f"{probe.variable} of {neurons} of module {info.modules[probe.module].name}"
+            neurons = _neurons_in(probe)
+            what = f"{'; '.join(probe.names)}, in" if probe.names else f"{probe.variable} of"
+            about = f"{what} {neurons} of module {info.modules[probe.module].name}"
             first_ms = info.first_sample_time(index, window.start)
-            yield series(f"probe_{index}", about, probe.unit, probe.size, first_ms, probe.every)
+            yield series(f"probe_{index}", about, probe.unit, probe.columns, first_ms, probe.every)
     for actuator in info.actuators:
         if window.takes(actuator.module):
-            yield series(f"actuator_{actuator.name}", "each channel's filtered rate", "Hz", actuator.channels)
+            about = f"each channel's {f'mean {actuator.variable}' if actuator.variable else 'filtered rate'}"
+            yield series(f"actuator_{actuator.name}", about, actuator.unit, actuator.channels)
+
+
+def _neurons_in(probe: ProbeInfo) -> str:
+    if probe.ranges[-1][1] - probe.first == probe.size:
+        return f"neurons {probe.first} to {probe.first + probe.size - 1}"
+    return "neurons " + ", ".join(f"{a}" if a + 1 == b else f"{a} to {b - 1}" for a, b in probe.ranges)
 
 
 def _growing(dtype: DTypeLike, *width: int) -> pynwb.H5DataIO:

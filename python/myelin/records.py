@@ -62,6 +62,12 @@ class ActuatorInfo:
     name: str
     module: int
     channels: int
+    variable: str = ""  # whose mean it gives, in place of a rate
+    has_units: bool = True
+
+    @property
+    def unit(self) -> str:
+        return "Hz" if not self.variable else UNITS[self.variable] if self.has_units else "dimensionless"
 
 
 @dataclass(frozen=True)
@@ -72,6 +78,12 @@ class ProbeInfo:
     variable: str
     every: float  # ms
     has_units: bool  # cells of equations have bare numbers
+    ranges: tuple[tuple[int, int], ...] = ()  # of its neurons, which may be scattered
+    names: tuple[str, ...] = ()  # of its columns, such as "mean(v)", unless they are its neurons
+
+    @property
+    def columns(self) -> int:
+        return len(self.names) or self.size
 
     @property
     def unit(self) -> str:
@@ -88,6 +100,8 @@ class ForkInfo:
     parent_id: str | None = None  # as in its run.json
     interventions_left_behind: int | None = None
     later_seeds: str | None = None  # which it follows its parent in, such as "9 from tick 600"
+    edited_at: int | None = None  # where the record begins, if it or an ancestor had an edited model
+    afresh: str | None = None  # what did not take its state over then
 
     def annotations(self) -> dict[str, int | str]:
         """As exported files name them."""
@@ -112,12 +126,13 @@ class RunInfo:
     projections: tuple[ProjectionInfo, ...]
 
     def probed(self, probe: int) -> list[tuple[str, int]]:
-        """For each column of a probe's values: the population, and the neuron's index within it."""
+        """For each of a probe's neurons: the population, and the neuron's index within it."""
         of = self.probes[probe]
         return [
             (each.name, neuron - each.first)
             for each in self.modules[of.module].populations
-            for neuron in range(max(of.first, each.first), min(of.first + of.size, each.first + each.size))
+            for first, last in of.ranges
+            for neuron in range(max(first, each.first), min(last, each.first + each.size))
         ]
 
     def spike_times(self, batch: "SpikeBatch") -> NDArray[np.float64]:

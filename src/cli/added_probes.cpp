@@ -19,7 +19,12 @@ toml::table probe_table(const std::string& option) {
   if (colon == std::string::npos || option[colon] != ':')
     throw InputError("it must be GROUP:VARIABLE, such as v1.exc[0:10]:v");
   const std::size_t at = std::min(option.find('@', colon), option.size());
-  toml::table table{{"of", option.substr(0, colon)}, {"variable", option.substr(colon + 1, at - colon - 1)}};
+  const std::string variable = option.substr(colon + 1, at - colon - 1);
+  toml::table table{{"of", option.substr(0, colon)}, {"variable", variable}};
+  if (const std::size_t open = variable.find('('); open != std::string::npos && variable.ends_with(')')) {
+    table.insert("reduce", variable.substr(0, open));
+    table.insert_or_assign("variable", variable.substr(open + 1, variable.size() - open - 2));
+  }
   if (at == option.size()) return table;
   const std::optional<double> every = parse_number<double>(option.substr(at + 1));
   if (!every) throw InputError("after @ comes the time between samples, in ms");

@@ -5,6 +5,7 @@
 #include "cli/exporters.h"
 #include "client/spike_reader.h"
 #include "client/value_reader.h"
+#include "model/probe_values.h"
 
 namespace myelin {
 namespace {
@@ -139,6 +140,12 @@ void export_probes_csv(const RunFolder& run, const Selection& selection, Output&
   for (const Probe& probe : model.probes) {
     const ModuleSpec& module = model.modules[probe.of.module];
     auto& of_probe = labels.emplace_back();
+    for (std::size_t column = 0; !probe.is_by_neuron() && column < probe.columns(); ++column) {
+      const std::string& population = population_of(module, probe.of.ranges[0].first).name;
+      of_probe.push_back(fmt::format("{},{},,{},", module.name, probe.of.ranges.size() == 1 ? population : "",
+                                     column_name(probe, column)));
+    }
+    if (!probe.is_by_neuron()) continue;
     for (const NeuronRange& range : probe.of.ranges) {
       const Population& population = population_of(module, range.first);
       for (NeuronId neuron = range.first; neuron < range.last; ++neuron) {

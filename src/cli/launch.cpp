@@ -28,6 +28,7 @@
 #include "launch/snapshot_schedule.h"
 #include "launch/supervisor.h"
 #include "launch/this_machine.h"
+#include "model/intervention.h"
 #include "model/wording.h"
 #include "platform/posix/posix_files.h"
 #include "rover/inherited_drive.h"
@@ -61,9 +62,8 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
   run.sensor_modes.assign(model.sensors.size(), replay ? SensorMode::kReplay : live);
   for (const Sensor& sensor : model.sensors) {
     if (sensor.delay > 0 || !run.paced) continue;
-    throw InputError(
-        fmt::format("the interventions of module {} have no delay, which only --pace lockstep allows",
-                    model.modules[sensor.to.module].name));
+    throw InputError(describe_interventions(sensor, model) +
+                     " have no delay, which only --pace lockstep allows");
   }
   if (options.rover) {
     for (const std::optional<std::uint32_t> sensor :
@@ -359,6 +359,7 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   setup.model.seed = options.seed.value_or(setup.model.seed);
   setup.options = run_options(setup.model, options, lineage.replayed != nullptr);
   setup.options.forked_at = lineage.forked_at;
+  setup.options.edited = lineage.edited;
   setup.options.origin = lineage.replayed ? origin_of(lineage.replayed->setup()->options) : lineage.origin;
   setup.options.snapshots = snapshot_blocks(options, lineage.forked_at.value_or(options.first_tick));
   setup.model.parts.clear();

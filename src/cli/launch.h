@@ -35,6 +35,7 @@ struct Lineage {
   std::optional<Tick> forked_at;
   std::uint32_t numerics = kNumericsVersion;  // unless it is a replay, which has its source's
   std::optional<ForkOrigin> origin;
+  bool edited = false;  // as in RunOptions
   // Of a fork: puts its past on these disks, once it is planned.
   std::function<void(const Setup&, const NodeDisks&)> inherit;
 };

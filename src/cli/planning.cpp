@@ -53,7 +53,9 @@ std::string certain_shortage(const Model& model, const MachineOptions& machines)
 Costs measure_model(Model& model, const ClusterFile& cluster) {
   // Forks that differ only in their noise share one trial.
   std::vector<Reseeding> reseedings = std::exchange(model.reseedings, {});
+  std::optional<Carried> carried = std::exchange(model.carried, {});
   Costs costs = model_costs(model, cluster.usual_speed);
+  model.carried = std::move(carried);
   model.reseedings = std::move(reseedings);
   return costs;
 }

@@ -38,7 +38,8 @@ struct Intake {
 
 struct TickOutput {
   std::vector<NeuronId> fired;  // spikes, ascending, recorded or not
-  // By probe in the order of ModuleWiring, then by Probe::rows(), and then by neuron. Unused rows are 0.
+  // By probe in the order of ModuleWiring, then by Probe::rows(), and then as in probe_values.h. Unused rows
+  // are 0.
   std::vector<float> probes;
   std::vector<float> actuators;  // in the order of ModuleWiring
   std::uint64_t synaptic_events = 0;

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/errors.h"
+#include "engine/carried_state.h"
 #include "engine/isa.h"
 #include "engine/numerics.h"
 #include "engine/own/own_cells.h"
@@ -13,6 +14,7 @@ std::unique_ptr<Engine> Engine::build(const Model& model, const Wiring& wiring, 
                                       const EngineOptions& options, Parallel& parallel) {
   engine::apply_instruction_set_limit();
   const engine::FloatMode mode;
+  if (model.carried) return engine::build_dormant(model, wiring, module, options, parallel);
   return std::make_unique<engine::ModuleEngine>(model, wiring, module, options, parallel);
 }
 

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 
+#include "engine/carried_state.h"
 #include "engine/cells/band_states.h"
 #include "engine/delivery/delivery.h"
 #include "engine/delivery/fresh_input.h"
@@ -48,6 +49,12 @@ class ModuleEngine final : public Engine {
   void load(ByteView state) override;
   void reseed(std::uint64_t seed) override;
   Digest digest() const override;
+
+  // In take_over.cpp. For a new engine at the parent's tick, after which only its saved state is of use.
+  void take_over(const ModuleEngine& parent, const Kinship& kinship, const SentSpikes& sent);
+  // For the parent's engine: what a link into its heir has of a tick before the fork.
+  std::vector<NeuronId> spikes_for(const Link& link, Tick tick, const Kinship& kinship,
+                                   const SentSpikes& sent) const;
 
  private:
   // The slots of one population in one band.
@@ -110,6 +117,11 @@ class ModuleEngine final : public Engine {
   void close_step(Step step, const std::vector<NeuronId>& fired);
   void close_round();
   void gather(Tick tick, bool only_sent, std::vector<NeuronId>& fired) const;
+
+  // In take_over.cpp.
+  void take_histories(const ModuleEngine& parent, const Kinship& kinship, const SentSpikes& sent);
+  std::optional<std::size_t> former_link(const Link& link, const Kinship& kinship) const;
+  void take_cells(const ModuleEngine& parent);
 
   // In module_reset.cpp.
   void keep_beginning();

@@ -397,7 +397,7 @@ void ModuleEngine::close(TickOutput& output) {
   output.synaptic_events = std::exchange(events_, 0);
   for (const Slice& slice : slices_) output.synaptic_events += slice.harvests[tick_ % 2].events;
   output.probes = open_ticks_[tick_ % 2].probes;
-  readout_.filter(output.fired, output.actuators);
+  readout_.close(tick_, learning_, output);
   if (precedes_digest(tick_)) digested_ = tick_ + 1;
   ++tick_;
 }

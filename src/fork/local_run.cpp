@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/errors.h"
+#include "model/probe_values.h"
 #include "model/wording.h"
 #include "protocol/sample_check.h"
 
@@ -99,9 +100,10 @@ void LocalRun::note(ModuleId module, const TickOutput& output, Tick tick) {
   for (const std::uint32_t index : wiring.probes) {
     const Probe& probe = model_.probes[index];
     std::vector<float>& values = record_.probes[index];
-    for (std::uint32_t row = 0; row < probe.rows(spec.steps); ++row, next += probe.of.size()) {
+    const std::size_t width = recorded_values(probe, probe.of.size());
+    for (std::uint32_t row = 0; row < probe.rows(spec.steps); ++row, next += width) {
       if (probe.sampled_step(tick, row, spec.steps))
-        values.insert(values.end(), next, next + probe.of.size());
+        join_row(probe, std::array{std::span(next, width)}, values);
     }
   }
   next = output.actuators.data();

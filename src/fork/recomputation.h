@@ -28,6 +28,7 @@ class Recomputation {
 
   Stepper& stepper(ModuleId part) { return group_.stepper(part); }
   const Engine& engine(ModuleId part) const { return group_.stepper(part).engine(); }
+  const ModuleGroup& group() const { return group_; }
 
  private:
   void step_to(Tick tick);

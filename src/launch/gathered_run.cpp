@@ -123,9 +123,9 @@ void join_stored_piece(const Setup& setup, const NodeDisks& disks, ModuleId modu
 // A setup that has come from a node lacks them.
 void fetch_lists(const RunFolder& run, Setup& setup) {
   std::set<ModuleId> modules;
-  for (const Projection& projection : setup.model.projections) {
-    if (projection.rows_apart > 0) modules.insert(projection.to.module);
-  }
+  for_each_list(setup.model, [&](std::uint32_t /*key*/, ModuleId module, const auto& owner) {
+    if (owner.rows_apart > 0) modules.insert(module);
+  });
   if (modules.empty()) return;
   const NodeDisks disks = disks_of(run);
   SynapseLists lists;
@@ -133,10 +133,11 @@ void fetch_lists(const RunFolder& run, Setup& setup) {
     for (std::uint32_t piece = 0; piece < count_pieces(setup.model, module); ++piece)
       join_stored_piece(setup, disks, module, piece, lists);
   }
-  for (auto& [index, list] : lists) {
-    setup.model.projections[index].list = std::move(list);
-    setup.model.projections[index].rows_apart = 0;
-  }
+  for_each_list(setup.model, [&](std::uint32_t key, ModuleId /*module*/, auto& owner) {
+    if (!lists.contains(key)) return;
+    owner.list = std::move(lists[key]);
+    owner.rows_apart = 0;
+  });
 }
 
 // With the snapshots that were asked for and reached, and one at its end. Dropped ticks need the others too.

@@ -27,7 +27,7 @@ std::string command_line(const char* verb, const std::string& folder, const std:
 std::string resume_line(const RunFolder& folder, const std::vector<std::string>& gone, Tick end) {
   std::string line = command_line("resume", folder.path(), gone);
   if (end != folder.manifest().ordered_end())
-    line += fmt::format(" --ticks {}", end - folder.setup()->options.first_tick);
+    line += fmt::format(" --ticks {}", end - first_counted_tick(*folder.setup()));
   return line;
 }
 

@@ -7,6 +7,7 @@
 #include "model/delays.h"
 #include "model/load.h"
 #include "model/parts.h"
+#include "model/probe_values.h"
 #include "model/read_plasticity.h"
 #include "model/shapes.h"
 #include "model/wiring.h"
@@ -76,12 +77,13 @@ void check_module(const ModuleSpec& module) {
 
 // Each range lies within a population, and `fits` its cell. Only populations that do not fit may lie between.
 template <class Fits>
-void check_ranges(const Model& model, const Group& group, const Fits& fits) {
+void check_ranges(const Model& model, const Group& group, const Fits& fits, bool may_scatter = false) {
   MYELIN_WELL_FORMED(group.module < model.modules.size() && !group.ranges.empty());
   const ModuleSpec& module = model.modules[group.module];
   NeuronId next = group.ranges.front().first;
   for (const NeuronRange& range : group.ranges) {
     MYELIN_WELL_FORMED(range.first < range.last && range.last <= module.size());
+    if (may_scatter) next = std::max(next, range.first);
     while (next < range.first && !fits(population_of(module, next).cell))
       next = population_of(module, next).neurons.last;
     const Population& population = population_of(module, range.first);
@@ -90,12 +92,12 @@ void check_ranges(const Model& model, const Group& group, const Fits& fits) {
   }
 }
 
-void check_group(const Model& model, const Group& group) {
-  check_ranges(model, group, [](Cell) { return true; });
+void check_group(const Model& model, const Group& group, bool may_scatter = false) {
+  check_ranges(model, group, [](Cell) { return true; }, may_scatter);
 }
 
-void check_targets(const Model& model, const Group& group) {
-  check_ranges(model, group, [](Cell cell) { return !is_source(cell); });
+void check_targets(const Model& model, const Group& group, bool may_scatter = false) {
+  check_ranges(model, group, [](Cell cell) { return !is_source(cell); }, may_scatter);
 }
 
 void check_receptors(const Model& model, const Group& group, const Receptors& receptors) {
@@ -173,7 +175,7 @@ void check_projection(const Model& model, const Projection& projection) {
 }
 
 void check_stimulus(const Model& model, const Stimulus& stimulus) {
-  check_targets(model, stimulus.to);
+  check_targets(model, stimulus.to, true);
   if (stimulus.kind == Stimulus::Kind::kPoisson) check_receptors(model, stimulus.to, stimulus.receptors);
   MYELIN_WELL_FORMED(stimulus.kind <= Stimulus::Kind::kCurrent);
   MYELIN_WELL_FORMED(limits::kStimulusRate.hold(stimulus.rate) &&
@@ -194,7 +196,9 @@ void check_sensors(const Model& model) {
   std::int64_t intervened = -1;  // the last module that takes interventions
   for (const Sensor& sensor : model.sensors) {
     MYELIN_WELL_FORMED(sensor.kind <= Sensor::Kind::kResets && sensor.channels <= limits::kSourceChannels);
-    check_ranges(model, sensor.to, [&](Cell cell) { return sensor.drives(cell); });
+    check_ranges(
+        model, sensor.to, [&](Cell cell) { return sensor.drives(cell); },
+        sensor.kind != Sensor::Kind::kLevel);
     if (sensor.takes_resets()) {
       MYELIN_WELL_FORMED(&sensor == &model.sensors.back() && sensor.name == kResetsName &&
                          sensor.channels == 1);
@@ -216,24 +220,52 @@ void check_sensors(const Model& model) {
   MYELIN_WELL_FORMED(channels <= limits::kSensorChannels);
 }
 
+void check_observed(const Model& model, const Group& group, const std::string& variable) {
+  for (const NeuronRange& range : group.ranges)
+    MYELIN_WELL_FORMED(can_probe(population_of(model.modules[group.module], range.first), variable));
+}
+
 void check_outputs(const Model& model) {
   std::vector<std::size_t> channels(model.modules.size());
   for (const Actuator& actuator : model.actuators) {
-    check_group(model, actuator.from);
+    check_group(model, actuator.from, true);
     check_channels(actuator.name, actuator.from, actuator.channels);
     channels[actuator.from.module] += actuator.channels;
-    MYELIN_WELL_FORMED(limits::kPositive.hold(actuator.tau) &&
-                       channels[actuator.from.module] <= limits::kActuatorChannels);
+    if (!actuator.variable.empty()) check_observed(model, actuator.from, actuator.variable);
+    MYELIN_WELL_FORMED(
+        (limits::kPositive.hold(actuator.tau) || (actuator.tau == 0 && !actuator.variable.empty())) &&
+        channels[actuator.from.module] <= limits::kActuatorChannels);
   }
   std::vector<std::size_t> values(model.modules.size());
   for (const Probe& probe : model.probes) {
-    check_group(model, probe.of);
-    for (const NeuronRange& range : probe.of.ranges)
-      MYELIN_WELL_FORMED(
-          can_probe(population_of(model.modules[probe.of.module], range.first), probe.variable));
+    MYELIN_WELL_FORMED(probe.reduce <= Probe::Reduction::kMean &&
+                       probe.pairs.empty() == (probe.reduces() || !probe.projection));
+    if (const auto index = probe.projection) {
+      MYELIN_WELL_FORMED(*index < model.projections.size() && model.projections[*index].learns());
+      const Group& targets = model.projections[*index].to;
+      check_targets(model, probe.of);
+      MYELIN_WELL_FORMED(probe.of.module == targets.module && probe.every % model.steps_of(targets) == 0);
+    } else {
+      check_group(model, probe.of, true);
+      check_observed(model, probe.of, probe.variable);
+    }
     MYELIN_WELL_FORMED(probe.every >= 0 && probe.every <= limits::kTick);
-    values[probe.of.module] += std::size_t{probe.of.size()} * probe.rows(model.steps_of(probe.of));
+    values[probe.of.module] += recorded_values(probe, probe.of.size()) * probe.rows(model.steps_of(probe.of));
     MYELIN_WELL_FORMED(values[probe.of.module] <= limits::kProbedValues);
+  }
+}
+
+void check_carried(const Model& model, const Carried& carried) {
+  MYELIN_WELL_FORMED(carried.counted_from >= 0 && carried.counted_from <= carried.tick &&
+                     carried.tick <= limits::kTick);
+  MYELIN_WELL_FORMED(carried.module_draws.size() == model.modules.size() &&
+                     carried.states.size() == model.modules.size());
+  MYELIN_WELL_FORMED(carried.projection_draws.size() == model.projections.size() &&
+                     carried.wirings.size() == model.projections.size());
+  MYELIN_WELL_FORMED(carried.stimulus_draws.size() == model.stimuli.size());
+  for (const auto& [list, rows_apart] : carried.states) {
+    MYELIN_WELL_FORMED(list.size() == 0 || (rows_apart == 0 && list.sources.size() == 1 &&
+                                            list.ends.size() == 1 && list.ends[0] == list.size()));
   }
 }
 
@@ -267,6 +299,7 @@ void check_decoded(const Model& model) {
   for (const Stimulus& stimulus : model.stimuli) check_stimulus(model, stimulus);
   check_outputs(model);
   check_parts(model);
+  if (model.carried) check_carried(model, *model.carried);
   MYELIN_WELL_FORMED(std::ranges::is_sorted(model.reseedings, {}, &Reseeding::tick));
 }
 

@@ -13,7 +13,8 @@ struct NeuronRange {
 };
 
 // Neurons of one module. Index i of the group is the i-th neuron of its ranges, which ascend, are not
-// empty, and lie within one population each. They adjoin, except around the spike sources left out of a `to`.
+// empty, and lie within one population each. In projections, modulators and levels they adjoin, except around
+// the spike sources left out of a `to`.
 struct Group {
   ModuleId module = 0;
   std::vector<NeuronRange> ranges;

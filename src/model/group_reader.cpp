@@ -22,6 +22,30 @@ std::optional<std::uint64_t> slice_end(std::string_view text, std::uint64_t if_e
   return value;
 }
 
+void add_neuron(std::vector<NeuronRange>& ranges, NeuronId neuron) {
+  if (ranges.empty() || ranges.back().last != neuron) ranges.push_back({neuron, neuron});
+  ++ranges.back().last;
+}
+
+// `indices` has commas or spaces between them.
+std::vector<NeuronRange> listed_neurons(const Field& field, NeuronRange whole, std::string_view indices) {
+  std::vector<NeuronRange> ranges;
+  while (!indices.empty()) {
+    const std::string_view item = indices.substr(0, indices.find_first_of(", "));
+    indices.remove_prefix(std::min(item.size() + 1, indices.size()));
+    if (item.empty()) continue;
+    const std::optional<std::uint64_t> index = slice_end(item, 0);
+    if (!index || *index >= whole.size())
+      field.fail(fmt::format("a list of neurons has indices from 0 to {}, not {}", whole.size() - 1,
+                             in_quotes(item)));
+    if (!ranges.empty() && whole.first + *index < ranges.back().last)
+      field.fail(fmt::format("a list of neurons must ascend, with each once, but {} comes too late", *index));
+    add_neuron(ranges, whole.first + *index);
+  }
+  if (ranges.empty()) field.fail("the list of neurons is empty");
+  return ranges;
+}
+
 // `slice` starts at its opening bracket.
 NeuronRange sliced(const Field& field, NeuronRange whole, std::string_view slice) {
   const std::size_t colon = slice.find(':');
@@ -36,6 +60,21 @@ NeuronRange sliced(const Field& field, NeuronRange whole, std::string_view slice
   }
   if (*first >= *last) field.fail(fmt::format("the slice {} is empty", in_quotes(field.text())));
   return {whole.first + static_cast<NeuronId>(*first), whole.first + static_cast<NeuronId>(*last)};
+}
+
+std::vector<NeuronRange> chosen(const Field& field, NeuronRange whole, std::string_view text) {
+  if (text.starts_with("[[") && text.ends_with("]]"))
+    return listed_neurons(field, whole, text.substr(2, text.size() - 4));
+  if (std::ranges::count(text, ':') != 2 || !text.ends_with(']')) return {sliced(field, whole, text)};
+  const std::size_t colon = text.rfind(':');
+  const std::optional<std::uint64_t> stride = slice_end(text.substr(colon + 1, text.size() - colon - 2), 1);
+  if (!stride || *stride == 0) field.must_be("a group whose stride is 1 or more, as in [0:10:2]");
+  const NeuronRange span = sliced(field, whole, std::string(text.substr(0, colon)) + ']');
+  std::vector<NeuronRange> ranges;
+  for (std::uint64_t neuron = span.first; neuron < span.last;
+       neuron += std::min<std::uint64_t>(*stride, span.last))
+    add_neuron(ranges, neuron);
+  return ranges;
 }
 
 std::string unknown_group(const std::vector<ModuleSpec>& modules, std::string_view name) {
@@ -68,13 +107,24 @@ Group GroupReader::read(const Field& field) {
   if (name.size() < text.size()) {
     if (name == modules_[group.module].name)
       field.must_be("a slice of a population, as in module.population[0:10]");
-    group.ranges[0] = sliced(field, group.ranges[0], text.substr(name.size()));
+    group.ranges = chosen(field, group.ranges[0], text.substr(name.size()));
   }
   ranges_read_ += group.ranges.size();
   if (ranges_read_ > limits::kGroupRanges) {
-    field.fail(past_limit(limits::kGroupRanges, "populations in all of a model's groups together"));
+    field.fail(past_limit(limits::kGroupRanges, "populations in all of a model's groups together") +
+               (name.size() < text.size() && group.ranges.size() > 1
+                    ? ", where each run of scattered neurons counts"
+                    : ""));
   }
   return group;
+}
+
+Group GroupReader::unscattered(const Field& field, Group group) {
+  if (group.ranges.size() == 1 || field.text().find('[') == std::string::npos) return group;
+  field.fail(
+      "a projection, a modulator or a level takes whole populations or a slice [first:last]. To connect "
+      "scattered "
+      "cells, list their synapses");
 }
 
 Group GroupReader::read_targets(const Field& field) {

@@ -13,22 +13,20 @@ struct PieceRows {
   std::uint32_t projection;
   std::size_t first;
   std::size_t last;
+  const SynapseList& list;
+  std::size_t rows;  // of that, with those that are kept apart
 };
-
-std::size_t rows_into(ModuleId module, const Projection& projection) {
-  return projection.to.module == module ? projection.list.size() + projection.rows_apart : 0;
-}
 
 std::vector<PieceRows> rows_of_piece(const Model& model, ModuleId module, std::uint32_t piece) {
   std::vector<PieceRows> parts;
   std::size_t before = 0;
-  for (std::uint32_t index = 0; index < model.projections.size(); ++index) {
-    const std::size_t rows = rows_into(module, model.projections[index]);
+  for_each_list(model, [&](std::uint32_t index, ModuleId into, const auto& owner) {
+    const std::size_t rows = into == module ? owner.list.size() + owner.rows_apart : 0;
     const std::size_t first = std::max(before, piece * kRowsInPiece);
     const std::size_t last = std::min(before + rows, (piece + 1) * kRowsInPiece);
-    if (first < last) parts.push_back({index, first - before, last - before});
+    if (first < last) parts.push_back({index, first - before, last - before, owner.list, rows});
     before += rows;
-  }
+  });
   return parts;
 }
 
@@ -60,27 +58,31 @@ void extend(SynapseList& list, const SynapseList& part) {
 
 std::uint32_t count_pieces(const Model& model, ModuleId module) {
   std::size_t rows = 0;
-  for (const Projection& projection : model.projections) rows += rows_into(module, projection);
+  for_each_list(model, [&](std::uint32_t /*index*/, ModuleId into, const auto& owner) {
+    if (into == module) rows += owner.list.size() + owner.rows_apart;
+  });
   return (rows + kRowsInPiece - 1) / kRowsInPiece;
 }
 
 SynapseLists cut_piece(const Model& model, ModuleId module, std::uint32_t piece) {
   SynapseLists parts;
-  for (const auto [index, first, last] : rows_of_piece(model, module, piece)) {
-    MYELIN_CHECK(model.projections[index].rows_apart == 0);
-    parts.emplace(index, slice(model.projections[index].list, first, last));
+  for (const auto& [index, first, last, list, rows] : rows_of_piece(model, module, piece)) {
+    MYELIN_CHECK(list.size() == rows);
+    parts.emplace(index, slice(list, first, last));
   }
   return parts;
 }
 
 void join_piece(const Model& model, ModuleId module, std::uint32_t index, const SynapseLists& piece,
                 SynapseLists& lists) {
-  for (const auto [projection, first, last] : rows_of_piece(model, module, index)) {
+  for (const auto& [projection, first, last, own, rows] : rows_of_piece(model, module, index)) {
     const auto part = piece.find(projection);
     SynapseList& list = lists[projection];
     MYELIN_WELL_FORMED(part != piece.end() && part->second.size() == last - first && list.size() == first);
-    check_decoded(model.projections[projection], part->second);
-    list.packed.reserve(rows_into(module, model.projections[projection]));
+    if (projection < model.projections.size()) check_decoded(model.projections[projection], part->second);
+    MYELIN_WELL_FORMED(!part->second.sources.empty() &&
+                       part->second.sources.size() == part->second.ends.size());
+    list.packed.reserve(rows);
     extend(list, part->second);
   }
 }

@@ -7,6 +7,7 @@
 #include "model/array_file.h"
 #include "model/cells.h"
 #include "model/read_module.h"
+#include "model/read_outputs.h"
 #include "model/read_plasticity.h"
 #include "model/read_projection.h"
 #include "model/read_sensors.h"
@@ -100,57 +101,7 @@ Stimulus read_stimulus(const Field& table, GroupReader& groups) {
   return stimulus;
 }
 
-std::vector<Actuator> read_actuators(const Field& root, GroupReader& groups) {
-  std::vector<Actuator> actuators;
-  std::map<ModuleId, std::size_t> channels;
-  for (const Field& table : named_tables(root, "actuator", {"name", "from", "channels", "tau"})) {
-    Actuator actuator{table.at("name").text(), groups.read(table.at("from"))};
-    actuator.channels = read_channels(table, actuator.from);
-    if ((channels[actuator.from.module] += actuator.channels) > limits::kActuatorChannels) {
-      table.fail(past_limit(limits::kActuatorChannels, "actuator channels in a module"));
-    }
-    actuator.tau = table.at("tau").number(limits::kPositive);
-    actuators.push_back(std::move(actuator));
-  }
-  return actuators;
-}
-
-std::size_t probed_values(const Model& model, const Probe& probe) {
-  return std::size_t{probe.of.size()} * probe.rows(model.steps_of(probe.of));
-}
-
-// `values` counts what each module's probes take in a tick.
-void read_probe(const Field& table, GroupReader& groups, std::map<ModuleId, std::size_t>& values,
-                Model& model) {
-  table.allow_only({"of", "variable", "every"}, "probe key");
-  Probe probe{groups.read(table.at("of")), table.at("variable").text()};
-  for (const NeuronRange& range : probe.of.ranges) {
-    const Population& population = population_of(model.modules[probe.of.module], range.first);
-    if (can_probe(population, probe.variable)) continue;
-    const CellSpec spec = spec_of(population);
-    table.at("variable")
-        .fail(fmt::format(
-            "in population \"{}\": {}", population.name,
-            unknown_name(fmt::format("{} variable", spec.name), probe.variable, spec.probed_variables())));
-  }
-  const std::uint32_t steps = model.steps_of(probe.of);
-  if (const auto every = table.find("every")) probe.every = read_steps(*every, steps, 1);
-  if (probe.every == steps) probe.every = 0;
-  if ((values[probe.of.module] += probed_values(model, probe)) > limits::kProbedValues) {
-    table.at("of").fail(past_limit(limits::kProbedValues, "probed values in a module") +
-                        (steps > 1 ? ", where each sample within a tick counts" : ""));
-  }
-  model.probes.push_back(std::move(probe));
-}
-
 }  // namespace
-
-void add_probe(const Field& table, Model& model) {
-  std::map<ModuleId, std::size_t> probed;
-  for (const Probe& probe : model.probes) probed[probe.of.module] += probed_values(model, probe);
-  GroupReader groups(model.modules);
-  read_probe(table, groups, probed, model);
-}
 
 Model load_model(const std::filesystem::path& file) { return parse_model(read_toml_text(file), file); }
 
@@ -169,13 +120,15 @@ Model parse_model(std::string_view text, const std::filesystem::path& file) {
       root.tables("module"), modulated_groups(root), groups);
   if (const auto resets = root.find("resets"))
     model.sensors.push_back(read_resets(*resets, model.modules[0]));
-  model.actuators = read_actuators(root, groups);
-  std::map<ModuleId, std::size_t> probed;
-  for (const Field& table : root.tables("probe")) read_probe(table, groups, probed, model);
+  model.actuators =
+      read_actuators(named_tables(root, "actuator", {"name", "from", "channels", "tau", "variable"}), groups);
+  ProbeReader probes(model, groups);
+  for (const Field& table : root.tables("probe")) probes.add(table);
   SynapseReader own_rules(
       named_tables(root, "synapse", {"name", "equations", "on_pre", "on_post", "params", "initial"}));
   // Last, so that a slip elsewhere is reported without waiting for large synapse files.
   model.projections = read_projections(root, model.sensors, groups, own_rules, file.parent_path());
+  probes.finish();
   return model;
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "model/carried.h"
 #include "model/equations/own_cell.h"
 #include "model/plasticity.h"
 #include "model/steps.h"
@@ -207,16 +208,28 @@ struct Actuator {
   std::string name;
   Group from;
   std::uint32_t channels = 1;
-  double tau = 1;
-  MYELIN_FIELDS(name, from, channels, tau)
+  double tau = 1;        // 0 for a variable that is not filtered
+  std::string variable;  // whose mean it gives in place of the rate
+  static constexpr std::size_t kFixedFields = 4;
+  MYELIN_FIELDS(name, from, channels, tau, variable)
 };
 
+// Its record is laid out in probe_values.h.
 struct Probe {
+  enum class Reduction : std::uint8_t { kNone, kSum, kMean };
   Group of;
   std::string variable;  // one that every probed cell has
   Step every = 0;        // it samples when a multiple of so many steps has ended; 0 stands for a tick
+  Reduction reduce = Reduction::kNone;
+  // Of one that learns, whose weights it samples after whole ticks. `of` is then its `to`.
+  std::optional<std::uint32_t> projection;
+  std::vector<std::uint64_t> pairs;  // of that, as synapse_key() has them, unless it reduces
   static constexpr std::size_t kFixedFields = 2;
-  MYELIN_FIELDS(of, variable, every)
+  MYELIN_FIELDS(of, variable, every, reduce, projection, pairs)
+
+  bool reduces() const { return reduce != Reduction::kNone; }
+  bool is_by_neuron() const { return !reduces() && !projection; }
+  std::size_t columns() const { return reduces() ? 1 : projection ? pairs.size() : of.size(); }
 
   // In these, `n` is the module's steps in a tick.
   Step interval(std::uint32_t n) const { return every == 0 ? n : every; }
@@ -255,8 +268,14 @@ struct Model {
   // them. What the wiring, the plan, the nodes and the store call a module is a part.
   std::vector<Part> parts;
   std::vector<Reseeding> reseedings;  // in order of time
-  MYELIN_FIELDS(seed, modules, projections, stimuli, sensors, actuators, probes, parts, reseedings)
+  std::optional<Carried> carried;     // whose states fit no other parts than the run has
+  static constexpr std::size_t kFixedFields = 9;
+  MYELIN_FIELDS(seed, modules, projections, stimuli, sensors, actuators, probes, parts, reseedings, carried)
 
+  // The index that keys the random numbers of one of its modules, projections or stimuli.
+  std::uint32_t draws_of(std::vector<std::uint32_t> Carried::* kind, std::uint32_t index) const {
+    return carried ? ((*carried).*kind)[index] : index;
+  }
   bool takes_resets() const { return !sensors.empty() && sensors.back().takes_resets(); }
   ModuleId part_count() const { return parts.empty() ? modules.size() : parts.size(); }
   Part part(ModuleId id) const { return parts.empty() ? Part{id, {0, modules[id].size()}} : parts[id]; }

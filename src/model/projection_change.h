@@ -12,6 +12,8 @@ inline constexpr std::uint32_t kMostTwins = 1U << 16U;
 constexpr std::uint64_t synapse_key(NeuronId source, NeuronId target, std::uint16_t twin = 0) {
   return (std::uint64_t{source} * limits::kNeurons + target) * kMostTwins + twin;
 }
+constexpr NeuronId source_of_key(std::uint64_t key) { return key / synapse_key(1, 0); }
+constexpr NeuronId target_of_key(std::uint64_t key) { return key % synapse_key(1, 0) / synapse_key(0, 1); }
 
 // Each takes 12 of an intervention's bytes.
 inline constexpr std::size_t kMostWeightsAtOnce = 1'300'000;

@@ -20,7 +20,7 @@ struct Axis {
 Axis read_axis(const Field& field, GroupReader& groups, Group (GroupReader::*read)(const Field&)) {
   Axis axis;
   const auto add = [&](const Field& name) {
-    axis.groups.push_back((groups.*read)(name));
+    axis.groups.push_back(GroupReader::unscattered(name, (groups.*read)(name)));
     axis.names.push_back(name.text());
   };
   if (!field.is_text() || !field.text().starts_with('*')) {

@@ -63,7 +63,7 @@ Modulator read_modulator(const Field& table, const Plasticity& plasticity, const
   std::vector<std::string_view> keys = {"from", "delay", "channels", "sensor"};
   if (plasticity.own) keys.emplace_back("tau");
   table.allow_only(keys, fmt::format("{} key", table.label()));
-  Modulator modulator{groups.read(table.at("from"))};
+  Modulator modulator{GroupReader::unscattered(table.at("from"), groups.read(table.at("from")))};
   modulator.delay =
       read_delay(table.at("delay"), delay_bounds(groups.modules(), modulator.from, projection.to));
   if (teaches) modulator.channels = std::min(modulator.from.size(), projection.to.size());

@@ -170,8 +170,8 @@ std::vector<Projection> read_projections(const Field& root, const std::vector<Se
     table.allow_only(
         {"from", "to", "connect", "weight", "delay", "seed", "weight_seed", "plasticity", "receptor"},
         "projection key");
-    const Group from = groups.read(table.at("from"));
-    add(table, from, groups.read_targets(table.at("to")));
+    const Group from = GroupReader::unscattered(table.at("from"), groups.read(table.at("from")));
+    add(table, from, GroupReader::unscattered(table.at("to"), groups.read_targets(table.at("to"))));
   }
   for (const Field& table : root.tables("connectome")) read_connectome(table, groups, add);
   return projections;

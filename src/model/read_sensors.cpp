@@ -22,6 +22,7 @@ SensorKind read_kind(const Field& table, SensorKind standard) {
 // Only those of the group's populations that this kind drives.
 Group read_driven(const Field& field, const Sensor& sensor, const std::vector<ModuleSpec>& modules,
                   GroupReader& groups) {
+  if (sensor.kind == SensorKind::kLevel) return GroupReader::unscattered(field, groups.read_targets(field));
   if (sensor.reaches_cells()) return groups.read_targets(field);
   Group group = groups.read(field);
   std::erase_if(group.ranges, [&](const NeuronRange& range) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/cells.h"
+#include "model/probe_values.h"
 
 namespace myelin {
 namespace {
@@ -70,12 +71,11 @@ std::vector<NeuronRange> united(std::vector<NeuronRange> ranges) {
 
 std::vector<NeuronRange> probed_at_once(const Model& model, ModuleId module) {
   std::vector<NeuronRange> ranges;
-  for (const Probe& probe : model.probes) {
-    if (probe.of.module != module) continue;
-    std::ranges::copy_if(probe.of.ranges, std::back_inserter(ranges), [&](NeuronRange range) {
+  for (const auto& observed : observed_variables(model, module)) {
+    std::ranges::copy_if(observed.first->ranges, std::back_inserter(ranges), [&](NeuronRange range) {
       const Population& population = population_of(model.modules[module], range.first);
-      if (population.cell == Cell::kOwn) return shows_arrivals(*population.own, probe.variable);
-      return is_conductance(probe.variable) && spec_of(population.cell).synapse == SynapseKind::kExponential;
+      if (population.cell == Cell::kOwn) return shows_arrivals(*population.own, observed.second);
+      return is_conductance(observed.second) && spec_of(population.cell).synapse == SynapseKind::kExponential;
     });
   }
   return united(std::move(ranges));
@@ -132,7 +132,8 @@ Wiring::Wiring(const Model& model)
   for (std::uint32_t index = 0; index < model.probes.size(); ++index) {
     for (const auto& [part, probed] : shares_of(model, model.probes[index].of)) {
       modules[part].probes.push_back(index);
-      modules[part].probe_values += probed.size() * model.probes[index].rows(model.steps_of(probed));
+      modules[part].probe_values += recorded_values(model.probes[index], probed.size()) *
+                                    model.probes[index].rows(model.steps_of(probed));
     }
   }
 }

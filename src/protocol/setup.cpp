@@ -84,16 +84,18 @@ Founding inherited(std::span<const Founding> foundings, std::uint32_t from, std:
 
 Setup without_lists(Setup setup) {
   if (!setup.lists_apart) return setup;
-  for (Projection& projection : setup.model.projections)
-    projection.rows_apart += std::exchange(projection.list, {}).size();
+  for_each_list(setup.model, [](std::uint32_t /*key*/, ModuleId /*module*/, auto& owner) {
+    owner.rows_apart += std::exchange(owner.list, {}).size();
+  });
   return setup;
 }
 
 void check_packed_size(const Setup& setup) {
   // Each list takes a little more room in pieces, and they may all go to one node.
   constexpr std::size_t kBytesForPiece = 96;
-  const std::size_t pieces =
-      setup.lists_apart ? setup.model.projections.size() + limits::kListedSynapses / kRowsInPiece : 0;
+  const std::size_t pieces = setup.lists_apart ? setup.model.projections.size() + setup.model.modules.size() +
+                                                     kMaxMessageBytes / sizeof(ListedSynapse) / kRowsInPiece
+                                               : 0;
   if (encoded_size(setup) + pieces * kBytesForPiece > kMaxMessageBytes - kEnvelopeBytes)
     throw InputError("the model takes over 1 GiB once packed: it needs fewer listed synapses or values");
 }

@@ -65,11 +65,12 @@ struct RunOptions {
   Arms arms;
   // Without `reserves`: from this saved mark on, modules have ones that are only for the loss of holders.
   Tick quiet_reserves_from = kMaxTick;
-  Tick keep = 0;  // if not 0, the user's word that older ticks of the modules' record may be dropped
+  Tick keep = 0;        // if not 0, the user's word that older ticks of the modules' record may be dropped
+  bool edited = false;  // a fork that has no blocks of its parent: it computes its dormant ticks
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
                 link_loss, lockstep, stay, snapshots, forked_at, unused, origin, page_bytes, sweep_step,
                 reserves, exact_end, also_unused, unasked_snapshots, random_moves, archive,
-                archive_replicated, arms, quiet_reserves_from, keep)
+                archive_replicated, arms, quiet_reserves_from, keep, edited)
   static constexpr std::size_t kFixedFields = 22;
 
   // How many of a finished chunk's two copies may be the archive's.
@@ -162,6 +163,15 @@ struct Setup {
   const std::vector<NodeSpec>& roster() const { return stored_nodes.empty() ? nodes : stored_nodes; }
   NodeId own_nodes() const { return roster().size(); }
 };
+
+// Where readers begin. Dormant ticks are of no use to them.
+inline Tick first_live_tick(const Setup& setup) {
+  return setup.model.carried ? setup.model.carried->tick : setup.options.first_tick;
+}
+// What --ticks counts from.
+inline Tick first_counted_tick(const Setup& setup) {
+  return setup.model.carried ? setup.model.carried->counted_from : setup.options.first_tick;
+}
 
 // As the nodes get it.
 Setup without_lists(Setup setup);

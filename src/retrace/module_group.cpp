@@ -102,6 +102,18 @@ void ModuleGroup::begin(Tick tick, const std::vector<Snapshot>& snapshots, Paral
   tick_ = tick;
 }
 
+std::vector<NeuronId> ModuleGroup::spikes(ModuleId part, Tick tick) const {
+  std::optional<std::vector<NeuronId>> found;
+  spikes_.at(part).read(tick, tick + 1, [&](Track::Values values) {
+    std::vector<NeuronId> scratch;
+    const std::span<const NeuronId> fired = unpacked(values, scratch);
+    found.emplace(fired.begin(), fired.end());
+    return true;
+  });
+  MYELIN_CHECK(found);
+  return *found;
+}
+
 void ModuleGroup::hear(ModuleId sender, const RecordBlock& block, Tick to) {
   Track& spikes = spikes_.at(sender);
   const Tick first = round_down(spikes.to(), kBlockTicks);

@@ -38,6 +38,8 @@ class ModuleGroup {
     return std::max(options.first_tick, tick - kLongestReach);
   }
   Tick heard_until(ModuleId sender) const { return spikes_.at(sender).to(); }
+  // Of a sender or a computed part, in one of the last kLongestReach ticks: at least those that links carry.
+  std::vector<NeuronId> spikes(ModuleId part, Tick tick) const;
   // Takes the ticks before `to` of the block that holds heard_until().
   void hear(ModuleId sender, const RecordBlock& block, Tick to);
   // Within a block.

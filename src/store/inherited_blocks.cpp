@@ -5,6 +5,7 @@
 namespace myelin {
 
 Tick record_only_limit(const RunOptions& options) {
+  if (options.edited) return options.first_tick;
   return snapshot_base(options, options.forked_at.value_or(options.first_tick));
 }
 

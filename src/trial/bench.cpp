@@ -148,8 +148,9 @@ Rig isolate(const Model& model, const ModuleWiring& wiring, ModuleId module) {
       hear(to);  // a level that serves several modules
     }
   }
-  for (const std::uint32_t index : wiring.probes)
-    rig.model.probes.emplace_back(model.probes[index]).of.module = 0;
+  for (const std::uint32_t index : wiring.probes) {
+    if (!model.probes[index].projection) rig.model.probes.emplace_back(model.probes[index]).of.module = 0;
+  }
   for (const std::uint32_t index : wiring.actuators)
     rig.model.actuators.emplace_back(model.actuators[index]).from.module = 0;
   for (Population& population : rig.model.modules[0].populations) {

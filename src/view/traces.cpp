@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/errors.h"
+#include "model/probe_values.h"
 
 namespace myelin {
 namespace {
@@ -34,23 +35,40 @@ void Traces::add(ValueReader::Kind kind, const ValueReader::Source& source, std:
   Trace& trace = traces_.emplace_back(
       probe ? Trace{fmt::format("{}: {} in {}", source.index, probe->variable,
                                 model_.modules[probe->of.module].name),
-                    probe, probe->of.size()}
+                    probe, probe->columns()}
             : Trace{model_.actuators[source.index].name, nullptr, model_.actuators[source.index].channels});
+  if (probe != nullptr) {
+    trace.columns = probe->is_by_neuron() ? "neurons" : "values";
+  } else {
+    const std::string& variable = model_.actuators[source.index].variable;
+    trace.columns = variable.empty() ? "channels, in Hz" : "channels of " + variable;
+  }
   const std::size_t count = std::min(most_lines, trace.width);
   for (std::size_t line = 0; line < count; ++line) {
     const std::size_t index = line * trace.width / count;
+    Line& added = trace.lines.emplace_back();
+    const auto pick = [&](const ValueReader::Share& share, std::size_t within) {
+      added.inputs.push_back({share.part, columns_[share.part].size()});
+      columns_[share.part].push_back({probe, share.offset + within, share.width});
+    };
+    if (probe != nullptr && !probe->is_by_neuron()) {
+      added.name = column_name(*probe, index);
+      for (const ValueReader::Share& share : source.shares) {
+        for (std::size_t value = 0; value < share.width / trace.width; ++value) pick(share, index + value);
+      }
+      continue;
+    }
     auto share = source.shares.begin();
     std::size_t within = index;
     for (; within >= share->width; ++share) within -= share->width;
-    trace.lines.push_back({probe ? neuron_name(model_, probe->of, index) : fmt::format("channel {}", index),
-                           share->part, columns_[share->part].size()});
-    columns_[share->part].push_back({probe, share->offset + within, share->width});
+    added.name = probe ? neuron_name(model_, probe->of, index) : fmt::format("channel {}", index);
+    pick(*share, within);
   }
 }
 
 std::size_t Traces::lines() const {
   std::size_t count = 0;
-  for (const Trace& trace : traces_) count += trace.lines.size();
+  for (const std::vector<Column>& columns : columns_) count += columns.size();
   return count;
 }
 
@@ -89,6 +107,7 @@ nlohmann::ordered_json Traces::describe() const {
     described.push_back(
         {{"kind", trace.probe ? "probe" : "actuator"},
          {"name", trace.name},
+         {"columns", trace.columns},
          {"width", trace.width},
          {"every", trace.probe ? static_cast<double>(trace.probe->interval(steps)) / steps : 1},
          {"lines", names}});
@@ -100,15 +119,26 @@ nlohmann::ordered_json Traces::window(std::size_t trace, Tick from, Tick to, con
   const std::vector<Line>& lines = traces_.at(trace).lines;
   std::vector<Tick> ticks;
   std::vector<std::vector<float>> values(lines.size());
-  std::vector<Picked> picked(lines.size());
+  std::vector<Input> inputs;
+  for (const Line& line : lines) inputs.insert(inputs.end(), line.inputs.begin(), line.inputs.end());
+  std::vector<Picked> picked(inputs.size());
+  std::vector<float> recorded;
+  const Probe* const probe = traces_[trace].probe;
   for (Tick first = from; first < to; first += kBlockTicks) {
-    std::ranges::transform(lines, picked.begin(), [&](const Line& line) { return find(line.part, first); });
+    std::ranges::transform(inputs, picked.begin(),
+                           [&](const Input& input) { return find(input.part, first); });
     const Tick known = std::min(std::ranges::min(picked, {}, &Picked::ticks).ticks, to - first);
     for (Tick tick = 0; tick < known; ++tick) {
-      if (!last_row(traces_[trace].probe, first + tick)) continue;
+      if (!last_row(probe, first + tick)) continue;
       ticks.push_back(first + tick - from);
-      for (std::size_t line = 0; line < lines.size(); ++line)
-        values[line].push_back(picked[line].values[lines[line].column * kBlockTicks + tick]);
+      auto next = picked.begin();
+      for (std::size_t line = 0; line < lines.size(); ++line) {
+        recorded.clear();
+        for (const Input& input : lines[line].inputs)
+          recorded.push_back((next++)->values[input.column * kBlockTicks + tick]);
+        values[line].push_back(probe == nullptr || probe->is_by_neuron() ? recorded[0]
+                                                                         : join_column(*probe, recorded));
+      }
     }
   }
   return {{"trace", trace}, {"ticks", ticks}, {"lines", values}};

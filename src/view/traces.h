@@ -33,16 +33,20 @@ class Traces {
     std::size_t offset;  // within a tick of the part's values
     std::size_t row_width;
   };
-  struct Line {
-    std::string name;
+  struct Input {
     ModuleId part;
     std::size_t column;
+  };
+  struct Line {
+    std::string name;
+    std::vector<Input> inputs;  // several only if parts' values must be joined
   };
   struct Trace {
     std::string name;
     const Probe* probe;
     std::size_t width;  // with the channels or neurons that are not drawn
     std::vector<Line> lines;
+    std::string columns;  // what those are
   };
 
   void add(ValueReader::Kind kind, const ValueReader::Source& source, std::size_t most_lines);

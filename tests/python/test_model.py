@@ -106,7 +106,7 @@ def test_other_mistakes_are_named():
         (lambda: myelin.start("missing.toml", "other", 10), "missing.toml"),
         (lambda: myelin.resume("run", 5), "already saved"),
         (lambda: myelin.listed([0, 1], [0, 1, 2], 1, 1), "equal length"),
-        (lambda: cells[::2], "contiguous"),
+        (lambda: cells[::-1], "ascending"),
     ]:
         with pytest.raises(myelin.InputError, match=cause):
             attempt()

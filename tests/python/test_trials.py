@@ -214,6 +214,28 @@ def test_a_weight_that_became_nan_in_the_last_tick_is_an_error():
         list(myelin.trials(model, 6, variants=[weights]))
 
 
+def test_processes_give_the_same_results_and_errors():
+    def variants():
+        model = brain()
+        yield experiment
+        for seed in (5, 6):
+            model.seed = seed
+            yield model
+
+    expected = list(myelin.trials(brain(), TICKS, variants=variants(), threads=1))
+    results = list(myelin.trials(brain(), TICKS, variants=variants(), processes=2))
+    assert [(each.variant, each.seed) for each in results] == [(0, 4), (1, 5), (2, 6)]
+    for result, other in zip(results, expected, strict=True):
+        assert_equal(columns_of(result), columns_of(other))
+    endless = myelin.trials(brain(), 1, variants=itertools.repeat(None), processes=2)
+    assert [each.variant for each in itertools.islice(endless, 3)] == [0, 1, 2]
+    with pytest.raises(myelin.InputError, match="does not fit") as caught:
+        list(myelin.trials(brain(), 5, variants=[None, lambda trial: trial.step(6)], processes=2))
+    assert caught.value.__notes__ == ["in the trial of variant 1 with seed 4"]
+    with pytest.raises(myelin.InputError, match="give threads, not processes"):
+        myelin.trials(brain(), 5, processes=2).step(1)
+
+
 def test_the_manuals_examples_run_in_order(capsys):
     blocks = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/guide/trials.md").read_text(), re.S)
     names = {}

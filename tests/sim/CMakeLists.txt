@@ -85,6 +85,8 @@ add_test(NAME sim.moves_in_forks COMMAND myelin_sim --forks --seeds 20008000..20
 add_test(NAME sim.dense_links COMMAND myelin_sim --seeds 30000000..30000019)
 add_test(NAME sim.dense_links_in_parts_with_experiments COMMAND myelin_sim --seeds 30003003..30003012)
 add_test(NAME sim.dense_links_in_forks COMMAND myelin_sim --forks --seeds 30000020..30000025)
+add_test(NAME sim.edited_models COMMAND myelin_sim --seeds 60000003..60000017)
+add_test(NAME sim.edited_models_with_learning_and_experiments COMMAND myelin_sim --seeds 60006003..60006017)
 add_test(NAME sim.many_runs COMMAND myelin_sim --many-runs --seeds 0..39)
 add_test(NAME sim.many_runs_in_parts COMMAND myelin_sim --many-runs --seeds 1000..1009)
 add_test(NAME sim.zones COMMAND myelin_sim --seeds 700..739)

@@ -109,7 +109,7 @@ def translate(
         for variable in population.signals():
             for group in _groups_of(population, population.recorder.indices(variable)):
                 model.probe(group, in_model(variable), every=every if every != 1 else None)
-                probes.append((population, variable, group.neurons))
+                probes.append((population, variable, range(group.neurons[0], group.neurons[-1] + 1)))
     return model, probes
 
 

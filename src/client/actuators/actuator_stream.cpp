@@ -23,7 +23,7 @@ ActuatorStream::ActuatorStream(const Setup& setup, const ClusterView& cluster, s
       actuator_(setup.model.actuators.at(actuator)),
       part_(part_of(setup.model, actuator_)),
       capacity_(kQueueBytes / (sizeof(ActuatorValue) + actuator_.channels * sizeof(float))),
-      next_(from == msg::kFromNow ? from : std::max(from, setup.options.first_tick)) {
+      next_(from == msg::kFromNow ? from : std::max(from, first_live_tick(setup))) {
   const Wiring wiring(setup.model);
   feed_ = Feeds(setup.model, wiring).of_actuator(actuator);
   const ModuleWiring& module = wiring.modules[part_];

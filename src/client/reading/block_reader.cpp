@@ -11,7 +11,7 @@ namespace myelin {
 BlockReader::BlockReader(const RunFolder& folder, std::vector<ModuleId> modules, const Selection& selection)
     : reader_(folder, selection.follow, selection.to),
       modules_(std::move(modules)),
-      next_(std::max(selection.from, folder.setup()->options.first_tick)) {
+      next_(std::max(selection.from, first_live_tick(*folder.setup()))) {
   const Tick to = selection.follow ? selection.to : std::min(selection.to, reader_.progress().saved);
   for (const ModuleId module : modules_) cursors_.push_back({reader_.open({module, next_, to})});
 }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "model/probe_values.h"
 
 namespace myelin {
 
@@ -14,7 +15,8 @@ ValueReader::Sources ValueReader::sources_of(const Model& model, Kind kind, cons
     const Group& group = probes ? model.probes[index].of : model.actuators[index].from;
     Source& source = by_module[group.module].emplace_back(Source{index});
     for (const auto& [part, neurons] : shares_of(model, group)) {
-      const std::size_t width = probes ? neurons.size() : model.actuators[index].channels;
+      const std::size_t width =
+          probes ? recorded_values(model.probes[index], neurons.size()) : model.actuators[index].channels;
       source.shares.push_back({part, recorded[part], width});
       recorded[part] += width * (probes ? model.probes[index].rows(model.steps_of(group)) : 1);
     }
@@ -57,19 +59,20 @@ bool ValueReader::has_row(const Source& source, Tick tick, std::uint32_t row) co
 
 std::size_t ValueReader::width(std::uint32_t index) const {
   const Model& model = setup_->model;
-  return kind_ == Kind::kProbes ? model.probes[index].of.size() : model.actuators[index].channels;
+  return kind_ == Kind::kProbes ? model.probes[index].columns() : model.actuators[index].channels;
 }
 
 bool ValueReader::visit_next(const Visit& visit) {
   return blocks_.use_next(row_, [&] {
+    std::vector<std::span<const float>> shares;
     for (Tick tick = row_.from; tick < row_.to; ++tick) {
       for (const Source& source : sources_) {
         joined_.clear();
         for (std::uint32_t row = 0; has_row(source, tick, row); ++row) {
-          for (const Share& share : source.shares) {
-            const std::span<const float> values = values_of(share, tick, row);
-            joined_.insert(joined_.end(), values.begin(), values.end());
-          }
+          shares.clear();
+          for (const Share& share : source.shares) shares.push_back(values_of(share, tick, row));
+          kind_ == Kind::kProbes ? join_row(setup_->model.probes[source.index], shares, joined_)
+                                 : joined_.assign(shares[0].begin(), shares[0].end());
         }
         visit(tick, source.index, joined_);
       }

@@ -25,6 +25,10 @@ nlohmann::ordered_json fork_facts(const Setup& setup) {
   }
   nlohmann::ordered_json facts = {{"tick", origin->tick}, {"seed", seed}};
   if (!later.empty()) facts["later_seeds"] = fmt::format("{}", fmt::join(later, ", "));
+  if (const std::optional<Carried>& carried = setup.model.carried) {
+    facts["edited_at"] = carried->tick;
+    facts["afresh"] = fmt::format("{}", fmt::join(carried->afresh, "; "));
+  }
   if (origin->parent_id == 0) return facts;
   facts["parent"] = origin->parent;
   facts["parent_id"] = layout::run_folder(origin->parent_id);

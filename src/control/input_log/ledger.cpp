@@ -166,9 +166,10 @@ void Ledger::take(const entry::Prepare& prepare) {
   progress_.hold = progress_.saved;
   timed_until_ = 0;
   for (NodeStanding& standing : standings_) standing.incarnation = 0;
-  if (!setup_.options.paced || progress_.sealed.empty()) return;
+  if (!setup_.options.paced) return;
   // Sealed ticks are played first, as far as they go, so that the clock begins with a tick that is open.
-  const Tick open = std::min(std::ranges::max(progress_.sealed), determined());
+  const Tick open = progress_.sealed.empty() ? first_live_tick(setup_)
+                                             : std::min(std::ranges::max(progress_.sealed), determined());
   progress_.hold = std::clamp(open, progress_.saved, progress_.end);
 }
 

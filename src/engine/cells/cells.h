@@ -51,6 +51,9 @@ class CellState {
   const float* adaptation() const { return array(3); }
   // What rounding has left out of `v` or of the adaptation, in cells that keep that.
   float* remainder(bool of_adaptation) { return array(first_remainder_ + (of_adaptation ? 1 : 0)); }
+  const float* remainder(bool of_adaptation) const {
+    return array(first_remainder_ + (of_adaptation ? 1 : 0));
+  }
 
   // What own cells' receptors get in a step. It is zero between steps, and so is not among arrays().
   float* arrivals(std::size_t receptor) { return array(arrays_ + receptor); }

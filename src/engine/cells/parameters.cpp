@@ -30,7 +30,7 @@ Parameters::Parameters(const Model& model, ModuleId module, std::uint32_t popula
     : population_(model.modules[module].populations[population]),
       own_(overlap(own, population_.neurons)),
       seed_(model.seed),
-      module_(module),
+      module_(model.draws_of(&Carried::module_draws, module)),
       index_(population) {
   for (const Parameter& parameter : spec_of(population_).params) {
     if (const auto listed = population_.listed.find(std::string(parameter.name));
@@ -38,7 +38,7 @@ Parameters::Parameters(const Model& model, ModuleId module, std::uint32_t popula
       values_.push_back(of_own({listed->second}));
       continue;
     }
-    const Key key(seed_, Purpose::kParameter, module, population, number_of(parameter.name));
+    const Key key(seed_, Purpose::kParameter, module_, population, number_of(parameter.name));
     values_.push_back(of_own(draw(population_.params.at(std::string(parameter.name)), key,
                                   population_.neurons.size(), parameter.bounds)));
   }

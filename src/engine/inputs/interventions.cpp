@@ -251,6 +251,28 @@ void Interventions::load(ByteView saved, Step step) {
   }
 }
 
+void Interventions::take_over(const Interventions& former, const Kinship::Origins& projections, Step step) {
+  State state = former.state_;
+  const auto is_edited = [&](std::uint32_t population, const std::string& name) {
+    const auto declared = [&](const Population& spec) {
+      const auto listed = spec.listed.find(name);
+      return encode(std::tuple(spec.params.at(name),
+                               listed == spec.listed.end() ? std::vector<double>() : listed->second));
+    };
+    const Population& spec = populations_[population];
+    return !spec.params.contains(name) || declared(spec) != declared(former.populations_[population]);
+  };
+  for (auto& [index, changes] : state.populations) {
+    const std::uint32_t population = index;
+    std::erase_if(changes.parameters, [&](const auto& each) { return is_edited(population, each.first); });
+    if (populations_[population].spike_ticks != former.populations_[population].spike_ticks)
+      changes.spikes.reset();
+  }
+  std::erase_if(state.waiting_resets, [&](const auto& each) { return is_edited(each.first, "v_reset"); });
+  state.projections = former.targets_.projections.save_for(projections);
+  load(encode(state), step);
+}
+
 Digest Interventions::digest(Digest before) const {
   if (!sample_) return before;
   if (!digest_) digest_ = hash(save());

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "engine/carried_state.h"
 #include "engine/cells/cells.h"
 #include "engine/inputs/projection_changes.h"
 #include "engine/inputs/sources.h"
@@ -47,6 +48,8 @@ class Interventions {
   // Throws DecodeError.
   void load(ByteView saved, Step step);
   Digest digest(Digest before) const;
+  // From an edited model's parent, but for the parameters that the edit has changed.
+  void take_over(const Interventions& former, const Kinship::Origins& projections, Step step);
 
  private:
   // Of one population's own neurons.

@@ -176,6 +176,17 @@ Bytes ProjectionChanges::save() const {
   return saved.empty() ? Bytes() : encode(saved);
 }
 
+Bytes ProjectionChanges::save_for(std::span<const std::optional<std::uint32_t>> origins) const {
+  if (changed_.empty()) return {};
+  auto saved = decode<std::map<std::uint32_t, Saved>>(save());
+  std::map<std::uint32_t, Saved> renumbered;
+  for (std::uint32_t index = 0; const std::optional<std::uint32_t> origin : origins) {
+    if (origin && saved.contains(*origin)) renumbered[index] = std::move(saved[*origin]);
+    ++index;
+  }
+  return renumbered.empty() ? Bytes() : encode(renumbered);
+}
+
 void ProjectionChanges::load(ByteView saved, Step step) {
   const auto restore = [&](std::uint32_t projection, const Saved& state) {
     const Amendment& amendment = state.amendment;

@@ -33,6 +33,8 @@ class ProjectionChanges {
 
   // Empty until something has changed.
   Bytes save() const;
+  // The same for an edited model.
+  Bytes save_for(std::span<const std::optional<std::uint32_t>> origins) const;
   // Throws DecodeError.
   void load(ByteView saved, Step step);
 

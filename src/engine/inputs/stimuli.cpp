@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <cstring>
+#include <utility>
 
 #include "base/errors.h"
 #include "engine/cells/cell_kernels.h"
@@ -15,7 +16,9 @@ template <class Input>
 std::vector<std::uint32_t> reaching(const std::vector<Input>& inputs, NeuronRange slots) {
   std::vector<std::uint32_t> indices;
   for (std::uint32_t index = 0; index < inputs.size(); ++index) {
-    if (!is_empty(overlap(inputs[index].slots, slots))) indices.push_back(index);
+    bool reaches = false;
+    inputs[index].slots.for_each(slots, [&](const auto& /*run*/) { reaches = true; });
+    if (reaches) indices.push_back(index);
   }
   return indices;
 }
@@ -29,6 +32,25 @@ Timetable timetable(const std::vector<Input>& inputs, NeuronRange slots) {
 
 }  // namespace
 
+Stimuli::Runs::Runs(const Group& group, const SlotLayout& layout) {
+  for (NeuronId before = 0; const NeuronRange& neurons : group.ranges) {
+    const NeuronRange slots = layout.slots_of({.ranges = {neurons}});
+    // In a cost trial, several ranges may have the same stand-ins.
+    if (runs.empty() || slots.first > runs.back().slots.last) runs.push_back({slots, before});
+    runs.back().slots.last = slots.last;
+    before += neurons.size();
+  }
+}
+
+void Stimuli::Runs::for_each(NeuronRange slots, const auto& visit) const {
+  auto run =
+      std::ranges::partition_point(runs, [&](const Run& each) { return each.slots.last <= slots.first; });
+  for (; run != runs.end() && run->slots.first < slots.last; ++run) {
+    const NeuronRange some = overlap(run->slots, slots);
+    if (!is_empty(some)) visit(Run{some, run->before + (some.first - run->slots.first)});
+  }
+}
+
 bool draws_in_two_stages(const Stimulus& stimulus, std::uint32_t steps, std::uint32_t numerics) {
   constexpr NeuronId kManyCells = 4096;
   constexpr double kMostRate = 6000;  // beyond which the first stage leaves too many undecided
@@ -41,7 +63,7 @@ Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module
   for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) {
     const Stimulus& stimulus = model.stimuli[index];
     if (stimulus.to.module != module) continue;
-    const NeuronRange slots = layout.slots_of(stimulus.to);
+    const Runs slots(stimulus.to, layout);
     if (stimulus.kind == Stimulus::Kind::kCurrent) {
       currents_.push_back({stimulus, slots});
       if (stimulus.sd > 0)
@@ -55,7 +77,8 @@ Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module
   for (std::size_t sample = 0; sample < wiring.sensors.size(); ++sample) {
     const Sensor& sensor = model.sensors[wiring.sensors[sample]];
     if (sensor.kind != Sensor::Kind::kCurrent) continue;
-    sensors_.push_back({sensor, sample, layout.slots_of(sensor.to), held_.size()});
+    sensors_.push_back(
+        {sensor, sample, Runs(sensor.to, layout), sensor.to.size() / sensor.channels, held_.size()});
     held_.resize(held_.size() + sensor.channels);
   }
 }
@@ -79,15 +102,15 @@ void Stimuli::hold(const std::vector<std::vector<float>>& samples) {
 void Stimuli::add_noise(const Selection& selection, Step step, NeuronRange slots, CellState& state) const {
   for (const std::uint32_t index : selection.noises.on(step)) {
     const Noise& noise = noises_[index];
-    const NeuronRange driven = overlap(slots, noise.slots);
-    if (is_empty(driven)) continue;
     const auto size = static_cast<float>(std::abs(noise.spec.amplitude));
     const NoiseKey::Draws draws = noise.key.at(step, steps_);
-    state.for_each_inlet(noise.spec.receptors, noise.spec.amplitude < 0, driven,
-                         [&](NeuronRange some, std::span<const Inlet> inlets) {
-                           for (const auto [inputs, factor] : inlets)
-                             add_poisson(noise.table, draws.key, draws.counter, some, size * factor, inputs);
-                         });
+    const auto add = [&](NeuronRange some, std::span<const Inlet> inlets) {
+      for (const auto [inputs, factor] : inlets)
+        add_poisson(noise.table, draws.key, draws.counter, some, size * factor, inputs);
+    };
+    noise.slots.for_each(slots, [&](Runs::Run run) {
+      state.for_each_inlet(noise.spec.receptors, noise.spec.amplitude < 0, run.slots, add);
+    });
   }
 }
 
@@ -97,7 +120,7 @@ std::optional<Addend> Stimuli::noise_as_addend(const Selection& selection, Step 
   if (on.empty()) return Addend{};
   const Noise& noise = noises_[on.front()];
   if (on.size() > 1 || !noise.table.coarse || noise.spec.amplitude < 0 ||
-      overlap(slots, noise.slots).size() != slots.size())
+      overlap(slots, noise.slots.runs.front().slots).size() != slots.size() || noise.slots.runs.size() > 1)
     return std::nullopt;
   const std::uint32_t origin = round_down(slots.first, kLanes);
   const auto [key, counter] = noise.key.at(step, steps_);
@@ -115,22 +138,24 @@ Column Stimuli::currents(const Selection& selection, Step step, std::span<const 
   }
   for (const std::uint32_t index : on) {
     const Current& current = currents_[index];
-    const NeuronRange driven = overlap(slots, current.slots);
-    add_current(driven, static_cast<float>(current.spec.amplitude), scratch, origin);
-    if (!current.key) continue;
-    // Drawing it again in each step leaves nothing to save.
-    const auto [key, counter] = current.key->at(current.spec.start_of_interval(step), steps_);
-    add_normal(key, counter, driven, current.spec.sd, scratch, origin);
+    current.slots.for_each(slots, [&](Runs::Run run) {
+      add_current(run.slots, static_cast<float>(current.spec.amplitude), scratch, origin);
+      if (!current.key) return;
+      // Drawing it again in each step leaves nothing to save.
+      const auto [key, counter] = current.key->at(current.spec.start_of_interval(step), steps_);
+      add_normal(key, counter, run.slots, current.spec.sd, scratch, origin);
+    });
   }
   for (const std::uint32_t index : selection.sensors) {
     const SensorInput& sensor = sensors_[index];
-    const std::uint32_t width = sensor.slots.size() / sensor.spec.channels;
-    const NeuronRange driven = overlap(slots, sensor.slots);
-    std::uint32_t channel = (driven.first - sensor.slots.first) / width;
-    for (std::uint32_t first = sensor.slots.first + channel * width; first < driven.last; first += width) {
-      add_current(overlap(driven, {first, first + width}), held[sensor.first_held + channel++], scratch,
-                  origin);
-    }
+    sensor.slots.for_each(slots, [&](Runs::Run run) {
+      std::uint32_t channel = run.before / sensor.width;
+      std::uint32_t last = run.slots.first + (sensor.width - run.before % sensor.width);
+      for (std::uint32_t first = run.slots.first; first < run.slots.last;
+           first = std::exchange(last, last + sensor.width))
+        add_current({first, std::min(last, run.slots.last)}, held[sensor.first_held + channel++], scratch,
+                    origin);
+    });
   }
   return {scratch, origin, UINT32_MAX};
 }

@@ -51,21 +51,34 @@ class Stimuli {
                   const Column& offsets, float* scratch) const;
 
  private:
+  // A group's slots.
+  struct Runs {
+    struct Run {
+      NeuronRange slots;
+      NeuronId before;  // of the group's neurons
+    };
+    Runs(const Group& group, const SlotLayout& layout);
+    // Calls visit(run) for their share of those slots.
+    void for_each(NeuronRange slots, const auto& visit) const;
+
+    std::vector<Run> runs;
+  };
   struct Noise {
     const Stimulus& spec;
-    NeuronRange slots;
+    Runs slots;
     NoiseKey key;
     PoissonTable table;
   };
   struct Current {
     const Stimulus& spec;
-    NeuronRange slots;
+    Runs slots;
     std::unique_ptr<NoiseKey> key;  // of a noise current; plain ones can be very many
   };
   struct SensorInput {
     const Sensor& spec;
     std::size_t sample;  // which of a tick's
-    NeuronRange slots;
+    Runs slots;
+    std::uint32_t width;  // of a channel
     std::size_t first_held;
   };
 

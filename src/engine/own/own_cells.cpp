@@ -4,9 +4,11 @@
 
 #include <bit>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "base/errors.h"
+#include "model/probe_values.h"
 #include "model/wiring.h"
 
 namespace myelin::engine {
@@ -69,13 +71,12 @@ OwnCells::OwnCells(const Model& model, ModuleId module, std::uint32_t population
 
 OwnCells::Probed OwnCells::find_probed(const Model& model, ModuleId module) const {
   Probed probed;
-  for (const Probe& probe : model.probes) {
-    if (probe.of.module != module) continue;
-    const Group own = clipped(probe.of, {slots_.first + slot_to_neuron_, slots_.last + slot_to_neuron_});
+  for (const auto& [group, variable] : observed_variables(model, module)) {
+    const Group own = clipped(*group, {slots_.first + slot_to_neuron_, slots_.last + slot_to_neuron_});
     if (own.ranges.empty()) continue;
     probed.ranges.push_back({extent(own).first - slot_to_neuron_, extent(own).last - slot_to_neuron_});
     probed.slots = hull(probed.slots, probed.ranges.back());
-    const std::uint32_t index = index_of(probe.variable);
+    const std::uint32_t index = index_of(variable);
     if (std::ranges::count(probed.indices, index) != 0) continue;
     probed.indices.push_back(index);
     probed.nodes.push_back(step_.probed[index]);
@@ -233,6 +234,37 @@ std::vector<std::size_t> OwnCells::arrays_of(std::uint32_t variable) const {
   if (const auto remainder = step_.remainders.find(variable); remainder != step_.remainders.end())
     arrays.push_back(remainder->second);
   return arrays;
+}
+
+void OwnCells::take_over(const OwnCells& former, const CellState& from, NeuronRange slots,
+                         CellState& state) const {
+  const auto copy = [&](std::size_t source, std::size_t array) {
+    std::copy_n(from.array(source) + slots.first, slots.size(), state.array(array) + slots.first);
+  };
+  for (std::uint32_t variable = 0; variable < step_.variables; ++variable) {
+    const std::uint32_t source = former.index_of(cell_.variables[variable].name);
+    if (source >= former.step_.variables) continue;
+    const std::vector<std::size_t> sources = former.arrays_of(source);
+    const std::vector<std::size_t> arrays = arrays_of(variable);
+    copy(sources[0], arrays[0]);
+    if (arrays.size() == 1) continue;
+    std::fill_n(state.array(arrays[1]) + slots.first, slots.size(), 0);
+    if (sources.size() > 1 && step_.is_wide == former.step_.is_wide) copy(sources[1], arrays[1]);
+  }
+  // What is left is for refractoriness and for input that is yet to be added.
+  const auto others = [](const equations::StepGraph& step) {
+    std::vector<std::size_t> arrays;
+    for (std::size_t array = 0; array < step.arrays(); ++array) {
+      const auto remainders = std::views::values(step.remainders);
+      if (array % step.state_size() >= step.variables && std::ranges::count(remainders, array) == 0)
+        arrays.push_back(array);
+    }
+    return arrays;
+  };
+  const std::vector<std::size_t> sources = others(former.step_);
+  const std::vector<std::size_t> arrays = others(step_);
+  for (std::size_t index = 0; sources.size() == arrays.size() && index < arrays.size(); ++index)
+    copy(sources[index], arrays[index]);
 }
 
 void OwnCells::set(std::uint32_t variable, std::uint32_t slot, double value, CellState& state) {

@@ -42,6 +42,9 @@ class OwnCells {
   // Between steps.
   void set(std::uint32_t variable, std::uint32_t slot, double value, CellState& state);
 
+  // Takes the variables that have the same names in an edited model's parent.
+  void take_over(const OwnCells& former, const CellState& from, NeuronRange slots, CellState& state) const;
+
   bool fails_unless_finite = true;
 
   void reseed(const NoiseSeeds& seeds) { key_.reseed(seeds); }

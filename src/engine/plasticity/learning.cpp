@@ -268,6 +268,26 @@ void Learning::load(State saved, Tick tick) {
     projections_[index]->load(std::move(states[index]), tick);
 }
 
+void Learning::take_over(const Learning& former, std::span<const std::optional<std::uint32_t>> origins,
+                         Tick tick) {
+  written_ = former.written_;
+  std::map<std::uint32_t, std::size_t> taken;  // of each projection's groups
+  for (const auto& projection : projections_) {
+    const std::optional<std::uint32_t> origin = origins[projection->index()];
+    if (!origin) continue;
+    ChangingProjection& source = *std::ranges::lower_bound(former.projections_, *origin, {},
+                                                           &ChangingProjection::index)[taken[*origin]++];
+    LearntState from;
+    LearntState to;
+    source.share_with(from);
+    projection->share_with(to);
+    Bytes learnt;
+    from.append_to(learnt);
+    to.load(learnt);
+    projection->load(source.save(), tick);
+  }
+}
+
 Digest Learning::digest(Digest before) const {
   return empty() ? before : hash(bytes_of(std::vector{written_}), before);
 }

@@ -52,6 +52,9 @@ class Learning {
   void settle(Tick tick, const Intake& no_intake);
   // and once the histories are empty, this forgets all but the weights.
   void begin_anew(Tick tick, LearntState& learnt);
+  // From an edited model's parent, once the histories are. `origins` has the indices there of those that go
+  // on.
+  void take_over(const Learning& former, std::span<const std::optional<std::uint32_t>> origins, Tick tick);
   Digest digest(Digest before) const;
 
  private:

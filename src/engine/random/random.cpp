@@ -107,8 +107,12 @@ Quad Key::draw(const Quad& counter) const {
 constexpr std::uint32_t kOwnSeed = UINT32_MAX;
 
 NoiseKey::NoiseKey(const Model& model, Purpose purpose, std::uint32_t a, std::uint32_t b)
-    : purpose_(purpose), a_(a), b_(b), first_(model.seed, purpose, a, b) {
-  for (const auto [tick, seed] : model.reseedings) later_.emplace_back(tick, Key(seed, purpose, a, b));
+    : purpose_(purpose),
+      a_(model.draws_of(purpose == Purpose::kStimulus ? &Carried::stimulus_draws : &Carried::module_draws,
+                        a)),
+      b_(b),
+      first_(model.seed, purpose, a_, b) {
+  for (const auto [tick, seed] : model.reseedings) later_.emplace_back(tick, Key(seed, purpose, a_, b));
 }
 
 void NoiseKey::reseed(const NoiseSeeds& seeds) {
@@ -119,7 +123,8 @@ void NoiseKey::reseed(const NoiseSeeds& seeds) {
 
 Key projection_key(const Model& model, std::uint32_t index, Purpose purpose, std::uint32_t part) {
   const std::optional<std::uint64_t>& seed = model.projections[index].seed;
-  return {seed.value_or(model.seed), purpose, seed ? kOwnSeed : index, part};
+  return {seed.value_or(model.seed), purpose,
+          seed ? kOwnSeed : model.draws_of(&Carried::projection_draws, index), part};
 }
 
 Key weight_key(const Model& model, std::uint32_t index, Purpose purpose) {

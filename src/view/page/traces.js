@@ -33,8 +33,7 @@ export class TracePanel {
     if (!this.samples) return;
     const { ticks, lines } = this.samples;
     const trace = this.model.traces[this.samples.trace];
-    const unit = this.kind === "probe" ? "neurons" : "channels, in Hz";
-    show(`${this.kind}-lines`, `${lines.length} of ${whole(trace.width)} ${unit}`);
+    show(`${this.kind}-lines`, `${lines.length} of ${whole(trace.width)} ${trace.columns}`);
     const canvas = blank(byId(`${this.kind}-plot`));
     const { pen, width, height } = canvas;
     const xOf = timeScale(this.model, width);

@@ -172,6 +172,7 @@ std::string with_experiments(Random& random, std::string file) {
   file +=
       "[[projection]]\nfrom = 'eye'\nto = 'm0.main'\nconnect = { fixed_outdegree = 1 }\nweight = 0.2\ndelay "
       "= 3\n";
+  file += "[[actuator]]\nname = 'potential'\nfrom = 'm0.main[0:1]'\nvariable = 'v'\ntau = 10\n";
   for (const char* kind : {"rate", "spikes"}) {
     file +=
         fmt::format("[[sensor]]\nname = '{0}'\nto = 'eye.{0}'\nkind = '{0}'\n{1}\n", kind, lookahead("\n"));

@@ -142,7 +142,7 @@ TEST(Load, ReadsStimuliSensorsAndActuators) {
               ElementsAre(FieldsAre(_, Stimulus::Kind::kPoisson, 4660, 0.02, 0, INT64_MAX, 0, _, 0, 1),
                           FieldsAre(_, Stimulus::Kind::kCurrent, 0, 1.5, 1000, 1100, 5000, _, 0, 1)));
   EXPECT_THAT(model.sensors, ElementsAre(FieldsAre("range", _, 32, 0.5, 5, 20, Sensor::Kind::kCurrent)));
-  EXPECT_THAT(model.actuators, ElementsAre(FieldsAre("wheels", _, 2, 30)));
+  EXPECT_THAT(model.actuators, ElementsAre(FieldsAre("wheels", _, 2, 30, "")));
 }
 
 TEST(Load, AcceptsValuesAtTheEdges) {

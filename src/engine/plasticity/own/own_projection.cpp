@@ -82,6 +82,12 @@ class OwnProjection final : public ChangingProjection {
   std::unique_ptr<ChangingProjection> begin_anew(const TargetPart& part) && override {
     synapses_.signed_weights = std::move(values_.columns.front());
     auto next = std::make_unique<OwnProjection>(part, index_, std::move(synapses_));
+    // No checkpoint has the variables that never change, so they cannot follow the weights that were kept.
+    const auto& changing = rule_.programs().of(Side::kSynapse).changing;
+    for (std::uint32_t column = 1; column < values_.columns.size(); ++column) {
+      if (std::ranges::count(changing, column) == 0)
+        next->values_.columns[column] = std::move(values_.columns[column]);
+    }
     next->restore(amendment_);
     return next;
   }
