@@ -58,13 +58,25 @@ void Member::start(LoadedLog loaded) {
   if (options_.founding && members().front() == options_.self) begin_campaign();
 }
 
+// A later ballot has all that earlier ones committed, unless it was held in a copy of the cluster.
+bool Member::shows_another_history(const Message& message) const {
+  const auto lacks_commits = [&](const auto& body) {
+    if constexpr (requires { body.log; })
+      return body.log.ballot > log_.accepted && body.log.end < log_.commit;
+    return false;
+  };
+  return std::visit(lacks_commits, message.body) ||
+         (!message.sender.history.empty() && !user_.shares(message.sender.history));
+}
+
 void Member::receive(NodeId from, ByteView bytes) {
   Message message = decode_message(bytes, options_.nodes);
   if (!takes_part()) return;
-  if (!message.sender.history.empty() && !user_.shares(message.sender.history)) {
-    if (!std::exchange(contacts_[from].is_rival, true))
-      spdlog::warn("input log: node {} has another history of the run, and is ignored", from);
-    return;
+  Incarnation& rival = contacts_[from].rival;
+  if (rival != 0 && rival == message.sender.incarnation) return;
+  if (shows_another_history(message)) {
+    rival = message.sender.incarnation;
+    return spdlog::warn("input log: node {} has another history of the run, and is ignored", from);
   }
   now_ = host_.now();
   const std::uint64_t epoch = message.sender.epoch.number;

@@ -57,7 +57,7 @@ class Member final : public ReplicatedLog {
     RoundTrip round_trip;
     LogIndex synced = 0;         // committed entries that it is known to have had on disk
     CatchUpAllowance allowance;  // outlasts a reign
-    bool is_rival = false;       // it has been, and the node's log says so
+    Incarnation rival = 0;       // the last that has shown another history
   };
 
   struct Answer {
@@ -105,6 +105,7 @@ class Member final : public ReplicatedLog {
 
   // member.cpp
   void start(LoadedLog loaded);
+  bool shows_another_history(const Message& message) const;
   void note_sender(NodeId from, Sender sender);
   std::vector<NodeId> written_off() const;
   bool is_written_off(NodeId node) const { return contains(written_off(), node); }

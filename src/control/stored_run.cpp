@@ -7,6 +7,7 @@
 #include "control/founding/describe_replica.h"
 #include "control/founding/generation_files.h"
 #include "control/founding/giving_up.h"
+#include "control/founding/rivals.h"
 #include "control/input_log/ledger.h"
 #include "protocol/checks.h"
 #include "store/chunks.h"
@@ -195,8 +196,8 @@ StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> dis
       state_->disks[index].replica.undone =
           if_readable([&] { return undone_generations(*disks[index], run.id); });
       // The ledger may have gone past the commit mark.
-      state_->disks[index].replica.clocks = {ledger.clocks().starts,
-                                             std::min(own->commit, ledger.progress().entries)};
+      ClockHistory& clocks = state_->disks[index].replica.clocks = history_of(ledger, log.first);
+      clocks.entries = std::min(own->commit, clocks.entries);
     }
     if (!outcome) continue;
     for (const auto& [module, confirmed] : outcome->confirmed) {

@@ -1,5 +1,9 @@
 #include "control/founding/rivals.h"
 
+#include "base/hash.h"
+#include "base/text.h"
+#include "control/input_log/ledger.h"
+
 namespace myelin {
 namespace {
 
@@ -8,11 +12,19 @@ bool has_own_marks(const ReplicaState& log) {
   return log.has_log() && log.generation == log.founded && log.clock != 0 && log.entries <= log.end();
 }
 
-// Among the entries that both know, `one` has begun a clock that `other` has not.
+// Among the entries that both know, `one` is under a clock that `other` is not.
 bool has_a_clock_of_its_own(const ClockHistory& one, const ClockHistory& other) {
-  return !other.starts.empty() && std::ranges::any_of(one.starts, [&](const ClockHistory::Start& start) {
-    return start.entry >= other.starts.front().entry && start.entry < std::min(one.entries, other.entries) &&
-           std::ranges::count(other.starts, start) == 0;
+  return std::ranges::any_of(one.starts, [&](const ClockHistory::Start& start) {
+    const auto next = std::ranges::upper_bound(other.starts, start.entry, {}, &ClockHistory::Start::entry);
+    return next != other.starts.begin() && start.entry < std::min(one.entries, other.entries) &&
+           std::prev(next)->clock != start.clock;
+  });
+}
+
+bool has_a_note_of_its_own(const ClockHistory& one, const ClockHistory& other) {
+  return std::ranges::any_of(one.notes, [&](const auto& note) {
+    return note.first >= other.notes_from && note.first < std::min(one.entries, other.entries) &&
+           std::ranges::count(other.notes, note) == 0;
   });
 }
 
@@ -45,8 +57,26 @@ bool has_undone(const ReplicaState& node, std::span<const Founding> other) {
   });
 }
 
+ClockHistory history_of(const Ledger& ledger, std::int64_t applied_from) {
+  constexpr std::size_t kMostNotes = 16;  // they are in every status of a member
+  ClockHistory history = ledger.clocks();
+  // The snapshots of earlier releases have only the last clock, and may have no notes.
+  if (history.starts.empty() && ledger.progress().clock != 0 && applied_from > 0)
+    history.starts.push_back({applied_from - 1, ledger.progress().clock});
+  std::span<const msg::LoggedNote> notes = ledger.notes();
+  history.notes_from = notes.empty() ? applied_from : std::min(applied_from, notes.front().entry);
+  if (notes.size() > kMostNotes) {
+    notes = notes.last(kMostNotes);
+    history.notes_from = notes.front().entry;
+  }
+  for (const msg::LoggedNote& note : notes)
+    history.notes.emplace_back(note.entry, hash(bytes_of(note.text), note.saved));
+  return history;
+}
+
 bool have_parted(const ClockHistory& one, const ClockHistory& other) {
-  return has_a_clock_of_its_own(one, other) || has_a_clock_of_its_own(other, one);
+  return has_a_clock_of_its_own(one, other) || has_a_clock_of_its_own(other, one) ||
+         has_a_note_of_its_own(one, other) || has_a_note_of_its_own(other, one);
 }
 
 bool have_parted(const ReplicaState& one, const ReplicaState& other) {

@@ -6,6 +6,8 @@
 
 namespace myelin {
 
+class Ledger;
+
 // Either side may have foundings that the other does not descend from. The histories part at the first.
 Founding shared_history(std::span<const Founding> one, std::span<const Founding> other);
 // Whether the node has saved ticks that the other history lacks, under a complete founding which that
@@ -13,8 +15,10 @@ Founding shared_history(std::span<const Founding> one, std::span<const Founding>
 bool has_rival_history(const ReplicaState& node, std::span<const Founding> other);
 // Whether the node has saved ticks that one of those foundings gave up, and `reclaim --undo` brought back.
 bool has_undone(const ReplicaState& node, std::span<const Founding> other);
-// Of two logs of one generation: whether they went on from a common past under different clocks, as when one
-// is from a copy of the cluster that was resumed.
+// The ledger has applied the entries from that one on, and may know the earlier ones only by a snapshot.
+ClockHistory history_of(const Ledger& ledger, std::int64_t applied_from);
+// Of two logs of one generation: whether they went on from a common past in different ways, as when one is
+// from a copy of the cluster that was started.
 bool have_parted(const ClockHistory& one, const ClockHistory& other);
 bool have_parted(const ReplicaState& one, const ReplicaState& other);
 // Whether the later one's clock began past the other's end, so that nothing shows that it went on from there.

@@ -78,7 +78,7 @@ void InputLogMember::end_chunk() {
 void InputLogMember::restore(LogIndex next, ByteView snapshot) {
   ledger_.restore(snapshot);
   MYELIN_WELL_FORMED(next == ledger_.progress().entries && next % kChunkPositions == 0);
-  recent_from_ = next;
+  recent_from_ = restored_at_ = next;
   recent_.clear();
   snapshots_.clear();
   search_.clear();  // it has not seen the entries that the snapshot stands for
@@ -90,8 +90,10 @@ void InputLogMember::send(NodeId to, Channel channel, Bytes message) {
   context_.send(to, msg::Consensus{std::move(message)}, channel);
 }
 
+Bytes InputLogMember::history() const { return encode(history_of(ledger_, restored_at_)); }
+
 bool InputLogMember::shares(ByteView history) const {
-  return !have_parted(decode<ClockHistory>(history), ledger_.clocks());
+  return !have_parted(decode<ClockHistory>(history), history_of(ledger_, restored_at_));
 }
 
 void InputLogMember::receive(NodeId from, msg::Reports& reports) {
@@ -239,7 +241,7 @@ void InputLogMember::describe(const msg::StatusRequest& request, msg::Status& st
     status.replica = context_.led() && !status.progress.over()
                          ? describe_replica(*context_.run, *log, nullptr, status.progress)
                          : describer_.describe(*context_.run, *log, ledger_.progress(), status.progress);
-    status.replica.clocks = ledger_.clocks();
+    status.replica.clocks = history_of(ledger_, restored_at_);
     status.replica.voting = seat_ && log_->voting();
   }
   // A reader must tell the holders that no leader reaches which of their ticks are saved.

@@ -63,7 +63,7 @@ class InputLogMember final : private LogUser {
   void apply(LogIndex index, ByteView entry) override;
   void restore(LogIndex next, ByteView snapshot) override;
   void send(NodeId to, Channel channel, Bytes message) override;
-  Bytes history() const override { return encode(ledger_.clocks()); }
+  Bytes history() const override;
   bool shares(ByteView history) const override;
 
   void notice_suspend();
@@ -73,6 +73,7 @@ class InputLogMember final : private LogUser {
 
   RunContext& context_;
   Ledger ledger_;
+  LogIndex restored_at_ = 0;  // it has applied the entries from here on
   // The entries that are not in a chunk on disk yet, and the ledger at the end of each whole chunk of them:
   // null if it is left out, and empty while it is being encoded.
   LogIndex recent_from_ = 0;

@@ -111,6 +111,22 @@ TEST_F(Recovery, TwoDisksFromBeforeAChangeOfMembersStopANodeWithTheReason) {
               testing::ThrowsMessage<RunError>(HasSubstr("more than one disk")));
 }
 
+TEST_F(Recovery, ALaterBallotThatLacksCommitsIsFromACopyAndEndsNoMember) {
+  const consensus::LogFile file(kFolder, kSalt);
+  sim::Disk image = machine(0).files().durable();
+  consensus::LogState tried = file.load(image).state.value();
+  ASSERT_TRUE(commits(50));
+  finish_run();
+  tried.accepted.round += 10'000;
+  file.replace(machine(0).files(), {tried, tried.suffix(0)});
+  for (const NodeId node : {0, 1, 2}) start(node);
+  EXPECT_NO_THROW(run_for(5 * kSecond));
+  machine(0).lose_power();
+  wipe(0);
+  start(0);
+  EXPECT_TRUE(becomes_healthy(10 * kSecond));
+}
+
 TEST(LogState, ALeaderThatLacksCommittedEntriesIsRefusedWithTheReason) {
   consensus::LogState log;
   log.add({1});

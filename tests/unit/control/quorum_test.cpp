@@ -319,6 +319,10 @@ TEST_F(QuorumTest, ALogIsNoContinuationUnlessItHasBegunTheSameClocks) {
   // The first clocks are forgotten, or are an earlier release's.
   EXPECT_FALSE(are_rivals({{0, 1}, {20, 2}}, {{20, 2}, {50, 4}}));
   EXPECT_FALSE(are_rivals({}, {{0, 1}, {50, 4}}));
+  // Of an earlier release's run, only the clock at its last snapshot is known.
+  EXPECT_FALSE(are_rivals({{31, 1}}, {{0, 1}, {50, 4}}));
+  EXPECT_TRUE(are_rivals({{31, 1}}, {{15, 1}, {20, 3}}));
+  EXPECT_TRUE(are_rivals({{31, 1}}, {{40, 3}}));
 }
 
 TEST_F(QuorumTest, AGenerationThatWasUndoneIsARivalOfTheTicksThatCameBack) {
