@@ -149,10 +149,12 @@ bool Session::cluster_has_moved() {
   } catch (const InputError&) {
     return false;  // it is being edited
   }
-  // One that has left may serve until it is shut down.
+  // One that has left may serve until it is shut down, and one that the command does without needs no
+  // address.
   std::vector<Address> addresses = addresses_of(nodes);
   for (NodeId node = 0; node < nodes.size(); ++node) {
-    if (nodes[node].retired) addresses[node] = addresses_[node];
+    const NodeSpec& known = client_->cluster().specs()[node];
+    if (nodes[node].retired || (known.retired && !known.unlisted)) addresses[node] = addresses_[node];
   }
   return std::exchange(addresses_, addresses) != addresses;
 }

@@ -123,6 +123,7 @@ void serve_node(const ClusterFile& cluster, const NodeOptions& options,
                         .threads = host_options.compute_threads};
   for (const NodeSpec& node : cluster.nodes) identity.names.push_back(node.name);
   identity.specs = cluster.nodes;
+  identity.is_local = options.parent != 0;
 
   catch_interrupts();
   const posix::BackgroundLog log;

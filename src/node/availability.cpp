@@ -173,7 +173,23 @@ Nanos Availability::poll() {
   for (const auto& [command, asked] : std::exchange(deferred_, {}))
     answer(command, asked.first, asked.second);
   follow_run();
+  review_missed_members();
   return std::min(mark_.poll(), ask_for_unknown_members());
+}
+
+// An old file retires a member that it lacks only when `cluster up` would.
+void Availability::review_missed_members() {
+  std::vector<NodeSpec> missed;
+  if (const Participant* participant = current_.participant(); participant != nullptr && peers_.complete()) {
+    for (const NodeId member : participant->members()) {
+      const NodeSpec& node = participant->blueprint()->nodes[member];
+      if (!current_.is_unknown(member) || !peers_.is_missed(node.name)) continue;
+      const auto awaited = awaited_members();
+      !awaited || std::ranges::count(*awaited, node.name) > 0 ? missed.push_back(node)
+                                                              : peers_.do_without(node.name);
+    }
+  }
+  peers_.set_missed_members(std::move(missed));
 }
 
 // A node that has lost its disk has also forgotten the nodes that were added since its file was written.

@@ -33,6 +33,7 @@ class Availability {
   Service service() const;
   void follow_service();
   void follow_run();
+  void review_missed_members();
   Nanos ask_for_unknown_members();
   std::vector<NodeSpec> added_and_connected() const;
   void meet_those_of_the_run(const std::vector<NodeSpec>& added);

@@ -345,7 +345,8 @@ void CurrentRun::join(std::optional<Asker> asker, std::function<Joined(Files&)> 
           for (NodeId node = 0; node < participant_->blueprint()->nodes.size(); ++node) {
             if (peers_.complete() && run_host_->retired(node)) participant_->retire(node);
           }
-          participant_->heed_additions([this](const std::string& name) { return peers_.is_added(name); });
+          participant_->heed_additions(
+              [this](const std::string& name) { return peers_.is_added(name) || peers_.is_missed(name); });
         }
         if (asker) reply(*asker, error, !joined.disk_error.empty());
         end_joining();

@@ -19,6 +19,7 @@ struct NodeIdentity {
   // By Peer, for placing the copies of stored runs. If empty, each node is a machine of its own.
   std::vector<NodeSpec> specs;
   std::size_t most_log_bytes = SIZE_MAX;  // that it loads at a start. Node::open sets it by the host's memory
+  bool is_local = false;                  // it serves one run, whose command writes its file
 };
 
 class Node : public Actor {

@@ -26,6 +26,8 @@ void PeerRegister::meet(const NodeSpec& node, std::span<const NodeSpec> listed_w
   spdlog::info("node {} has been added to the cluster", node.name);
   const std::uint32_t machine = machine_among(identity_.specs, node, on_machine_of(node, listed_with));
   identity_.names.push_back(node.name);
+  std::erase(record_.done_without, node.name);
+  note_arrivals();
   identity_.specs.emplace_back(node).machine = machine;
   hooks_.added(record_.added.emplace_back(identity_.specs.back()));
   changed_ = true;
@@ -67,8 +69,30 @@ bool PeerRegister::is_added(const std::string& name) const {
          std::ranges::count(record_.retired, name) == 0;
 }
 
+bool PeerRegister::is_missed(const std::string& name) const {
+  const auto arrival = record_.arrivals.find(name);
+  const auto came_before = [&](const std::string& listed) {
+    return record_.arrivals.at(listed) < arrival->second;
+  };
+  return arrival != record_.arrivals.end() && std::ranges::count(identity_.names, name) == 0 &&
+         std::ranges::count(record_.done_without, name) == 0 &&
+         std::ranges::all_of(std::span(identity_.names).first(in_file_), came_before);
+}
+
+void PeerRegister::note_arrivals() {
+  if (!complete_ || identity_.is_local) return;
+  const auto turn = static_cast<std::uint32_t>(record_.arrivals.size());
+  for (const std::string& name : identity_.names) record_.arrivals.try_emplace(name, turn);
+}
+
+void PeerRegister::do_without(const std::string& name) {
+  if (!is_missed(name)) return;
+  record_.done_without.push_back(name);
+  changed_ = true;
+}
+
 std::vector<NodeSpec> PeerRegister::in_service() const {
-  std::vector<NodeSpec> nodes;
+  std::vector<NodeSpec> nodes = missed_members_;
   for (Peer peer = 0; peer < identity_.names.size(); ++peer) {
     if (std::ranges::count(record_.retired, identity_.names[peer]) == 0)
       nodes.push_back(identity_.specs.empty() ? NodeSpec{identity_.names[peer]} : identity_.specs[peer]);
@@ -91,12 +115,18 @@ void PeerRegister::read() {
       });
 }
 
-// Once the node's own file lists an added node, taking it out of that file retires it.
+// Once the node's own file lists an added node, only that file keeps it known.
 void PeerRegister::recall(const Record& stored) {
+  record_.arrivals = stored.arrivals;
+  note_arrivals();
   for (const NodeSpec& node : stored.added) {
     if (std::ranges::count(stored.retired, node.name) == 0) meet(node, stored.added);
   }
-  for (const std::string& name : stored.retired) set_retired(name, true);
+  for (const std::string& name : stored.retired) {
+    set_retired(name, true);
+    do_without(name);
+  }
+  for (const std::string& name : stored.done_without) do_without(name);
   changed_ = encode(record_) != encode(stored);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "node/node.h"
 #include "platform/lifeline.h"
 
@@ -23,9 +25,16 @@ class PeerRegister {
   void set_retired(const std::string& name, bool retired);
   // By a command, and not retired since.
   bool is_added(const std::string& name) const;
+  // Of a node that it has known, and that came after all which its file lists. That file may be an old one,
+  // so it gives no member of a halted run up.
+  bool is_missed(const std::string& name) const;
+  void set_missed_members(std::vector<NodeSpec> members) { missed_members_ = std::move(members); }
+  // Until it knows that node again.
+  void do_without(const std::string& name);
   // False while the disk has not been read. Nothing then follows from a name that the node does not know.
   bool complete() const { return complete_; }
-  // The nodes that it knows and has not retired. Without addresses if the identity has none.
+  // The nodes that it knows and has not retired, and the members that it misses. Without addresses if the
+  // identity has none.
   std::vector<NodeSpec> in_service() const;
   Nanos poll();
 
@@ -33,17 +42,22 @@ class PeerRegister {
   struct Record {
     std::vector<NodeSpec> added;
     std::vector<std::string> retired;
-    MYELIN_FIELDS(added, retired)
+    std::vector<std::string> done_without;
+    std::map<std::string, std::uint32_t> arrivals;  // of every node that it has known: 0 for the first file's
+    MYELIN_FIELDS(added, retired, done_without, arrivals)
   };
 
   void read();
   void recall(const Record& stored);
+  void note_arrivals();
   void write();
 
   Host& host_;
   NodeIdentity& identity_;
   Hooks hooks_;
   Record record_;
+  const std::size_t in_file_ = identity_.names.size();  // the first so many of those
+  std::vector<NodeSpec> missed_members_;
   bool complete_ = false;
   bool changed_ = false;
   Nanos next_try_ = kNever;  // while the disk is at work

@@ -307,6 +307,58 @@ TEST_P(OldDisks, AFileThatLacksAMemberOfAHaltedRunDoesNotRetireIt) {
   EXPECT_GE(site.stop().saved, saved);
 }
 
+TEST_P(OldDisks, NodesThatGoBackToTheirFirstFileWaitForAMemberOfAHaltedRun) {
+  site.own_files = {{0, {0, 1}}, {1, {0, 1}}};
+  start_from({Disk(world), Disk(world), Disk(world)});
+  world.run_for(kSecond);
+  site.own_files.clear();
+  site.cut_power();
+  site.found(100);
+  world[1].lose_power();
+  const Disk backup = world[0].files().durable();
+  const Tick saved = save_on(1000);
+  const std::vector<Disk> images = switch_off();
+  site.remove_without_restarts(2);
+  start_from({backup, images[1]});
+  world.run_for(10 * kSecond);
+  EXPECT_THROW(site.stop(), RunError);
+  site.list(2);
+  EXPECT_GE(site.stop().saved, saved);
+}
+
+TEST_P(OldDisks, ABackupThatWasStartedAndStoppedReplacesNoOtherLog) {
+  site.found(100);
+  std::vector<Disk> backups;
+  for (NodeId machine = 0; machine < 3; ++machine) backups.push_back(world[machine].files().durable());
+  save_on(300);
+  site.stop();
+  world.run_for(kSecond);
+  const auto before = record();
+  const std::vector<Disk> original = switch_off();
+  start_from(backups);
+  world.run_for(2 * kSecond);
+  site.stop();
+  world.run_for(kSecond);
+  const Disk tried = switch_off()[0];
+
+  // The copy has the later ballot, unless the original has restarted more often.
+  for (const int restarts : {0, 3}) {
+    start_from(original);
+    for (int restart = 0; restart < restarts; ++restart) {
+      world.run_for(2 * kSecond);
+      site.cut_power();
+    }
+    const std::vector<Disk> sound = restarts == 0 ? original : switch_off();
+    start_from({tried, sound[1], sound[2]});
+    world.run_for(10 * kSecond);
+    EXPECT_THAT(site.verify(), testing::HasSubstr("two histories")) << restarts;
+    const std::vector<Disk> images = switch_off();
+    start_from({Disk(world), images[1], images[2]});
+    world.run_for(10 * kSecond);
+    EXPECT_TRUE(record() == before);
+  }
+}
+
 TEST_P(OldDisks, ReadErrorsThatPassCostTwoMembersNoLog) {
   site.found(100);
   for (const NodeId machine : {0, 1}) {

@@ -89,6 +89,7 @@ class RunLife {
   void bring_former_machine_back();
   void fail_reads();
   void crash_between_writes(NodeId machine);
+  void settle_added_members();
   void settle_retirements();
   void check_nothing_set_aside();
   void delete_in_progress();

@@ -152,6 +152,20 @@ void RunLife::crash_between_writes(NodeId machine) {
   });
 }
 
+// Taking the last added machine out gives an earlier file again, and that retires no member of a halted run.
+void RunLife::settle_added_members() {
+  const Path& folder = folders_.front();
+  for (const NodeId machine : retired_) {
+    if (std::ranges::count(files_.front(), machine) > 0) continue;
+    const std::string name = Site::name_of(machine);
+    const std::string doubt = "all three members of the input log, and there is no answer from " + name + ";";
+    if (read(folder, given_, false, {.kill = 120 * kSecond}).complaint.find(doubt) == std::string::npos)
+      continue;
+    const auto command = [&] { stop_run(RunFolder::open(folder), {name}); };
+    report("stop without an added machine", folder, terminal_.run(command, {.kill = 120 * kSecond}));
+  }
+}
+
 // `cluster up` retires no member of a halted run until the operator has given it up.
 void RunLife::settle_retirements() {
   world_.run_for(kSecond);
