@@ -30,12 +30,14 @@ Tick spared_past(const RunContext& context, const FailureDetector& detector, Mod
   const std::vector<Holder>& holders = context.placement.holders[module];
   const ReportedCopy own{node, holders.size() > 2 ? detector.status(module, node) : nullptr};
   if (own.status == nullptr || own.status->gap_from >= own.status->gap_to) return 0;
+  // A holder is let go only once both that stay have everything.
+  if (std::ranges::any_of(holders,
+                          [&](const Holder& holder) { return context.progress.is_draining(holder.node); }))
+    return 0;
   std::vector<ReportedCopy> others;
   for (const Holder& holder : holders) {
     const CopyStatus* status = detector.status(module, holder.node);
-    if (holder.node == node || holder.is_guest() || status == nullptr || !detector.up(holder.node) ||
-        context.progress.is_draining(holder.node))
-      continue;
+    if (holder.node == node || holder.is_guest() || status == nullptr || !detector.up(holder.node)) continue;
     const std::string& trouble = detector.report(holder.node)->trouble;
     if (trouble.empty() || tells_of_full_disk(trouble))
       others.push_back({holder.node, status, !trouble.empty()});

@@ -66,6 +66,17 @@ TEST_P(FullDisks, ThePastIsCopiedOnceAFullDiskIsLost) {
   EXPECT_GE(machines_with(0).size(), 2);
 }
 
+TEST_P(FullDisks, AFullNodeIsDrainedBesideItsFullTwin) {
+  site.folder().options.end = 100 * kEnd;
+  site.found(5 * kChunkTicks + 1000);
+  fill_the_holders();
+  await_saved(7 * kChunkTicks);
+  site.begin_drain(3);
+  EXPECT_TRUE(
+      site.world().run_until([&] { return site.view().placement().find(0, 3) == nullptr; }, 30 * kSecond));
+  EXPECT_GE(machines_with(0).size(), 4);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FullDisks, testing::Range(0, 4));
 
 }  // namespace
