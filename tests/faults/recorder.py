@@ -14,6 +14,7 @@ import time
 from clients import Clients, add_common_arguments, rows
 from history import HistoryWriter, tick_of
 
+SENSOR_PIPE_BYTES = 1 << 20
 STATUS_GAP_S = 0.2
 OVER = ("finished", "failed")
 
@@ -44,12 +45,14 @@ class Recorder:
         self.history.write(client, "open", "" if first_tick is None else first_tick)
         command = command if first_tick is None else [*command, f"--from={first_tick}"]
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        # A sensor that waits for its output to be read sends its samples late.
+        pipes["pipesize"] = SENSOR_PIPE_BYTES if client.startswith("sensor") else -1
         with subprocess.Popen(command, start_new_session=True, **pipes) as process:
             self.processes[client] = process
             if self.aborted:
                 process.kill()
             unfinished = ""
-            while chunk := process.stdout.read1():
+            while chunk := process.stdout.read1(pipes["pipesize"]):
                 *lines, unfinished = (unfinished + chunk.decode()).split("\n")
                 if lines := rows(lines):
                     self.history.write(client, "line", *lines)

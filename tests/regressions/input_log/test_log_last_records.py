@@ -1,6 +1,7 @@
 """Entries that counted just before a power cut, though a disk had yet to mark them as committed."""
 
 import os
+import re
 import shutil
 import signal
 from pathlib import Path
@@ -51,12 +52,12 @@ def cut_power_before_any_mark(cli):
     # The power cut is moved back to the first moment at which the last save was on two disks.
     for outcome in Path("run").glob("nodes/*/*/outcome"):
         outcome.unlink()
-    mark = b"\xcd" + seen.to_bytes(2)
+    # In MessagePack: an entry of kind 4, whose first two fields are the save's first tick and its end.
+    array, number = rb"(?:[\x90-\x9f]|\xdc..)", rb"(?:[\x00-\x7f]|\xcc.|\xcd..)"
+    save = re.compile(rb"\x92\x04" + array + number + rb"\xcd" + re.escape(seen.to_bytes(2)), re.S)
     logs = sorted(Path("run").glob("nodes/node[01]/*/input-log/input.log"))
     for log in logs:
-        # Of the records that name the tick, the save is the longest.
-        end = sum(max((len(record), at) for at, record in records(log) if mark in record))
-        os.truncate(log, end)
+        os.truncate(log, next(at + len(record) for at, record in records(log) if save.search(record)))
     return seen, logs
 
 
