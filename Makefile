@@ -3,7 +3,7 @@
 BUILD ?= build
 JOBS ?= $(shell nproc)
 # A test in Python takes one core on average, but several while its nodes run in real time.
-PYTEST_JOBS ?= $(shell echo $$(( (3 * $(JOBS) + 5) / 8 )))
+PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 
 VENV := .venv/bin
 find_files = $(sort $(shell find $(wildcard $(1)) -type f \( $(2) \)))
@@ -31,7 +31,7 @@ build-tests: configure-python packages-test
 	cmake --build $(BUILD) --parallel $(JOBS)
 
 test-cpp: build-tests
-	ctest --test-dir $(BUILD) --parallel $$(( ($(JOBS) + 1) / 2 )) --timeout 600 --output-on-failure
+	ctest --test-dir $(BUILD) --parallel $$(( (3 * $(JOBS) + 3) / 4 )) --timeout 600 --output-on-failure
 
 test-spec: packages
 	nice spec/check.sh
@@ -39,7 +39,7 @@ test-spec: packages
 # Tests send SIGINT and SIGHUP, which a job in the background or under nohup would inherit as ignored.
 PYTEST = env --default-signal=INT,HUP --unset=MAKEFLAGS $(VENV)/pytest
 test-python: build-tests packages-test ros
-	$(PYTEST) -m 'not alone and not race' --numprocesses $(PYTEST_JOBS) --dist worksteal
+	$(PYTEST) -m 'not alone and not race' --numprocesses $(PYTEST_JOBS) --dist worksteal --durations 10
 	$(PYTEST) -m 'alone and not race' tests/regressions
 
 # These need a race, a drawn placement, a sleep or a measured size, so they are no gate. A failure is still a bug.
@@ -62,7 +62,7 @@ lint: configure-python
 	$(VENV)/ruff check
 	$(VENV)/ruff format --check
 	@echo mypy && $(VENV)/mypy --strict $(PYTHON_SOURCE)
-	nice run-clang-tidy-19 -p $(BUILD) -j $(JOBS) -quiet
+	nice $(VENV)/python tools/tidy.py $(BUILD) $(JOBS)
 
 format: $(VENV)/.installed
 	@echo clang-format && clang-format-19 -i $(CPP_FILES)

@@ -78,3 +78,23 @@ Why a module of 32 cells is worth cutting is still to be asked: the planner now 
 
 At 51e9b12c, under a load of 30 to 90: 262 passed, 11 failed as expected and 5 passed unexpectedly. `ros_busy_topics_starve_those_listed_after_them` missed its trigger.
 `slow_verdict_keeps_two_zones_apart_beside_a_cut_link` could not be set up, since its slow node got no verdict within 40 s. Copies that can move cheaply were then [exempt from it](bad-weather.md#two-gaps-that-the-gates-seeds-showed), and the script held in one run after that was mended.
+
+## Beside 16 busy loops and eight builds
+
+At 55f4a297, under a load of 40 to 90, two of 1,861 Python tests failed. Both were the tests' own.
+
+- `test_a_local_run_is_read_whole_though…` cut two logs after the longest record that had the bytes of tick 310. The first save had them too, as a time of 310 µs, and was longer. So the test itself removed the last save. It now looks for a save that ends there.
+- `test_clients_cannot_reach_the_leader` found no accepted sample. Its sensor was up to 2.8 s behind its plan, so the samples were rightly late. It had waited for its output pipe: lines that it wrote at 6.1 s were still being read at 7.5 s, 8 kB for each turn of the recorder's thread.
+  A sensor's pipe now holds 1 MB, and is read whole.
+
+## Its time
+
+`.ci/run` took 1,833 s on an idle machine. By the logs of its stages, about 1,100 s were the Python tests, 120 the two that run alone, and the rest the build, `ctest` and clang-tidy.
+
+| Change | Why | Expected |
+|---|---|---|
+| 16 Python tests at once, for 12 | They mostly wait, and take 0.9 cores each | 275 s |
+| clang-tidy takes the largest units first | The largest ended last, and pytest waits for it | up to a unit's time |
+| `ctest` has 24 tests at once, for 16 | Its tests add up to more than clang-tidy's share leaves idle | under 100 s |
+
+These are estimates. The machine was never idle, so none was timed.
