@@ -21,13 +21,11 @@ The list is in the ledger and not in `Progress`, which goes into every bulletin.
 
 The test of this used a local run, where a command looks at the disks before any node starts. On a cluster the nodes elect a leader first, and **the copy's log overwrote the other two**, whatever the commands would have said
 (`tried_backup_takes_a_clusters_log_over`). So a member sends its clocks until it votes, and those that differ ignore each other. Voters send nothing more than before.
-Left: a run keeps no list until this release resumes it.
 
 ## An old file that retires a member
 
 Beside a backup that is as old as the other log, the disks cannot show the loss. An earlier try made every founding ask for `--without`, and broke the replacement of machines. The mistake is earlier: `cluster up` took a missing name for the operator's word.
 A member now refuses to retire another while their run has no leader, and the command names `--without`. That also explains the wait that a retirement was promised to end, and never did.
-Left: nodes that are restarted with an old file, after they have had the new one, retire the member by that.
 
 ## An undo that a backup took back
 
@@ -67,14 +65,43 @@ The sources of 0.3.0 were not tried, since the simulation no longer builds on th
 **It found a loss at once,** in 2 of 118 seeds. Two followers restarted while none of their files could be read. The leader had not yet resigned, so each took its word that two other disks had the log, set its own aside, and wrote an empty one.
 A node now does that only on a word that comes 3 s after it left the log, by when a leader without a second voter has resigned. Bringing the file back was not enough, since the empty log had taken its place.
 
-## Still open: a lost history under a surviving command
+Seeds 51,000,200 to 51,000,860 then ran at 55f4a297. One failed, 51,000,623, and lost nothing: a `resume` opened its connections again to dial a drained machine, which the simulation cannot follow. A session now keeps no address for a node that its command does without.
 
-It takes two disks from backups. Having `run` found the log anew whenever a holder is late after a power cut would close it, but `run` would then fail in ordinary outages in which it now waits: a founding gives up after 10 s without a member.
-The better place is the returning holder. A chunk past the mark for which the log has compared its copy should not be served until its last digest has matched a save.
+## A backup that was only started
+
+A copy that is started elects a leader, so its ballot is higher, and it begins no clock. Restored beside two sound members it won, and they exited. Refusing a later ballot that lacks commits mended that.
+The simulation then showed the mirror image: if the original has restarted more often, the copy's node follows it, keeps its own committed entries, and takes the original's after them. Its ledger broke on the next seal.
+
+| Option | Verdict |
+|---|---|
+| A hash chained over all entries | No. Snapshots of earlier releases lack it, so two sound members could differ |
+| The hash of the last entries, compared by whoever has them | Members could, but readers compare only what nodes say of their logs, and would not name the conflict |
+| Every note as a clock | No. A long run's notes would push its clocks out of the list |
+| The last 16 notes beside the clocks | Chosen. A leader notes each restart, and the snapshot has the notes already |
+
+Clocks are now compared by which one is in force at an entry. So the one clock in a snapshot of 0.3.0 counts too.
+
+## An old file at a restart
+
+I first had every member of a halted run awaited, whatever the files said. That needs nothing on the disk, and is the rule as it should be. But five tests of 0.3.0 and 9 of 214 seeds replace a dead member of a halted run by editing the file and restarting, and expect it to go on.
+Their steps are those of an old file. What differs is the file: an old one lists only nodes that came before the member, while an edit keeps a node as new as that member, or adds one. So a node stores the order in which it came to know the names.
+
+Left: two members whose disks are both newer than the third's arrival cannot tell. And taking out the last added machine gives an old file again, so a halted run then needs `--without`. The simulation's operator gives that.
+A file's date would not do, since a copy has a new one.
+
+## A lost history under a surviving command
+
+Checking the returning holder's chunks, as I had planned, leaks: a reader may ask first, and a holder that returns after the end is never compared. Readers cannot check a chunk, since its digest covers the state.
+A founding covers all of them, and the earlier objection to it was that `run` could not found. It now hands over to a resume's supervisor, but only with sensors, and only once all members are back and another node has stayed away for 3 s.
+Such an outage costs those 3 s more, and the rover starts again. If a member dies during that founding, `run` fails where it would have waited.
+
+## Read, and left as they are
+
+- `awaits_twin` waits for nobody if a block has no time, as after a resume. It gives up after 96 ms anyway, and one computing copy may save, so no promise rests on it. The twin is compared later, and a difference fails the run.
+- The mending of a newest checkpoint's pages, and the listing of a hung archive's parent, have no flaw that I found.
 
 ## Next
 
-1. Sweep thousands of seeds from 51,000,000. Only 137 have run since the last fix, at about 5 core-seconds each.
-2. Have the nodes remember every member that any of their files has listed, so that a restart with an old file retires none.
-3. Check a returning holder's chunks, as above.
-4. A short input log (`core/short_input_log_*`) and a start that is cut off (`views/cut_off_command_*`) are still tested only by scripts that race.
+1. Sweep on from seed 51,000,861.
+2. Members could tell each other the order of arrivals, which would close the case of two new disks.
+3. A short input log (`core/short_input_log_*`) and a start that is cut off (`views/cut_off_command_*`) are still tested only by scripts that race.

@@ -52,7 +52,6 @@ Recomputing stored a module's whole past on its target, which filled disks that 
 
 - A holder that restarts, or a substitute, has its twin read each old chunk in the archive before it does without. That finds damage, but takes as long as reading the module's past. Saving does not wait for it.
 - Snapshots stay on the nodes if the archive is not replicated, and those of modules that learn always do: a tail may need their pages.
-- A local `resume` is no founding, and cannot see that another copy of its folder has gone on while the archive is away.
 - While substitutes skip a past, a module's third disk writes each new chunk too, since it goes by the keepers' gaps. A report needs to say how far a holder has written.
 - A disk needs room for its module log twice, or it never recovers from a failed write: with 11 MB of log on disks of 20 MB, the chunks left once the archive was back, and nothing was lost, but saving did not go on.
 - A late run's module log grows by up to 32,768 ticks, which no forecast counts.
@@ -68,3 +67,10 @@ Recomputing stored a module's whole past on its target, which filled disks that 
 
 At first `delete` of any copy of a local run's folder removed the archive, and with it the original's record. The manual said so, which mended nothing. A path in the archive would not survive a rename,
 so the archive notes the inode of each folder that has started or resumed the run. Where it cannot tell, as after a move to another file system, it stays and `delete` says so.
+
+## A lost archive, two copies of a folder, and a drain
+
+- An empty mount point and a storage whose folder was removed look alike. A marker beside the run's folder would tell them apart, but is one more file of ours in the user's place. The run's folder notes the inode of `DIR` instead.
+  If that is the same, `resume` makes the run's folder again. Otherwise it takes the user's word, and a `resume` that was for the record's sake fails until then.
+- A local `resume` looked into the archive for another copy's chunks, and so was blind while that was away. It is now a founding, as on a cluster, and the look is gone. Both copies can go on.
+- A drained holder goes once both that stay have everything, while the second substitute was spared the past by the first and the other full disk. Nothing is spared while a holder drains.

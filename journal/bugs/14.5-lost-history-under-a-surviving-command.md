@@ -12,3 +12,5 @@
 The command asked for a founding whenever it met a halted run with sensors while a node without a seat was away. The script then held twice, because `run` failed in place of resuming.
 But a sound run failed in the same way: four nodes lost power and only the three members came back, from which the command now goes on to the end. It was not kept.
 Only `resume` can found a log and begin again. `run` would have to do so while it keeps its clients.
+
+It does so now, [in that one case](../old-disks-and-old-files.md#a-lost-history-under-a-surviving-command). The test is `test_lost_histories.py`.

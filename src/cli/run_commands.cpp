@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "base/errors.h"
+#include "base/printable.h"
 #include "cli/added_probes.h"
 #include "cli/check_json.h"
 #include "cli/check_report.h"
@@ -29,7 +30,7 @@
 #include "launch/nodes_to_resume.h"
 #include "launch/received_folder.h"
 #include "launch/run_log.h"
-#include "launch/supervisor.h"
+#include "launch/supervision.h"
 #include "model/load.h"
 #include "model/toml_field.h"
 #include "placement/delays.h"
@@ -122,23 +123,6 @@ void replay(Arguments& arguments, const std::vector<std::string>& probes) {
   exit_unless(launch(std::move(model), model_text, options, {.replayed = &source}));
 }
 
-bool supervise_resumed(RunFolder& folder, const CallOffWatch& stops, const GoneNodes& gone, Tick end,
-                       std::unique_ptr<NodeQueue>& held, bool mended) {
-  for (Supervisor::Attempt attempt{.gone = gone, .mended = mended};;) {
-    try {
-      Supervisor supervisor(folder.as_it_is_now(), Supervisor::Mode::kResume, end);
-      supervisor.heed(stops);
-      supervisor.follow_on(attempt);
-      return supervisor.run([&] { held.reset(); });
-    } catch (const NeedsFounding& reason) {
-      std::cerr << reason.what() << '\n';
-      folder = folder.as_it_is_now();
-      attempt = reason.attempt;
-      fit_to_nodes(folder, gone, end, true);
-    }
-  }
-}
-
 void resume(Arguments& arguments) {
   const CallOffWatch stops(arguments.subject);
   RunFolder folder = RunFolder::open(arguments.subject);
@@ -157,13 +141,19 @@ void resume(Arguments& arguments) {
   const Tick end = ticks ? end_after(setup.options.first_tick, *ticks)
                          : std::stoll(folder.manifest().options.at(kEndOption));
   folder.mend_setups();
+  const std::string archive_away = renew_lost_archive(folder);
+  // With no tick to add, a resume is for the sake of the record.
+  const auto tell_of_archive = [&](bool at_end) {
+    if (archive_away.empty()) return;
+    if (at_end) throw RunError(archive_away);
+    std::cerr << printable(archive_away) << '\n';
+  };
   bool at_end = hints_of(folder).saved == end;
   // A cluster's nodes may not answer for the run until they are told to open it.
   if (folder.manifest().local) {
     const Progress progress = Connection(folder).progress();
     check_not_past(setup, progress, end);
     at_end = progress.saved == end;
-    if (!at_end) check_archive_is_own(setup, progress.saved);
     // The repair reads what `status` had no time for. What is uncounted from the first tick on is in doubt.
     const auto unread = [&](const auto& range) {
       return range["copies"].is_null() && range["from"] != setup.options.first_tick;
@@ -174,7 +164,7 @@ void resume(Arguments& arguments) {
       // Otherwise it takes the nodes, and perhaps recomputing.
       if (repair_local_run(folder, true)) {
         std::cerr << summary(progress, setup) << '\n';
-        return;
+        return tell_of_archive(at_end);
       }
     }
   }
@@ -195,7 +185,8 @@ void resume(Arguments& arguments) {
   fit_to_nodes(folder, arguments.options.without, end);
   if (!at_end && folder.manifest().local) adopt_archive(folder);
   const auto go_on = [&](bool mended) {
-    const bool complete = supervise_resumed(folder, stops, arguments.options.without, end, held, mended);
+    const bool complete = supervise_resumed(
+        folder, end, {.gone = arguments.options.without, .mended = mended}, &stops, [&] { held.reset(); });
     if (!complete && RunFolder::holds_run(folder.path())) secure_snapshots(folder);
     exit_unless(complete);
   };
@@ -211,6 +202,7 @@ void resume(Arguments& arguments) {
   } else {
     repair_after_nodes(folder);
   }
+  tell_of_archive(at_end);
 }
 
 Stopped stop_by_folder(const Arguments& arguments) {

@@ -237,13 +237,15 @@ class LocalDisks {
     // The next leader will commit all that the newest log has.
     if (const ReplicaState* log = quorum.newest.state)
       check_not_past(*setup_, {.saved = log->saved_at_end}, goal_);
+    // Another copy of the folder may go on too, so each takes a subfolder of its own in the archive.
+    const bool archives_more = !setup_->options.archive.empty() && goal_ > quorum.saved;
     // No node starts on a disk that cannot be written.
     for (NodeId node = 0; node < disks_.size(); ++node) {
       if (!replicas_[node].silent() && std::ranges::count(quorum.members, setup_->nodes[node].name) > 0 &&
           ::access(folder_.node_data(node).c_str(), W_OK) != 0 && errno != ENOENT)
         failures_[node] = "it cannot be written";
     }
-    return gone_.empty() && failures_.empty() && quorum.generation == setup_->generation &&
+    return !archives_more && gone_.empty() && failures_.empty() && quorum.generation == setup_->generation &&
            can_elect(nodes, quorum, setup_->generation) &&
            (setup_->model.sensors.empty() || !look(Intent::kLook).unchecked);
   }

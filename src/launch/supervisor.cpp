@@ -12,6 +12,7 @@
 #include "client/reports/figures.h"
 #include "launch/interrupts.h"
 #include "launch/settling.h"
+#include "launch/supervision.h"
 #include "launch/this_machine.h"
 #include "launch/withdrawal.h"
 #include "platform/posix/posix_files.h"
@@ -28,6 +29,7 @@ constexpr Nanos kTimeToLead = 20 * kSecond;
 constexpr int kTripsToLead = 50;  // under --link-delay, with elections that are contested
 constexpr Nanos kTimeToSaveSteps = kSecond;
 constexpr Nanos kTimeToStop = 5 * kSecond;
+constexpr Nanos kTimeToComeBack = 3 * kSecond;  // after the members, from an outage
 constexpr Nanos kClientGrace = 3 * kSecond;
 constexpr Nanos kTimeToReportLoss = kSecond;  // for a holder, once a check has shown it
 constexpr std::size_t kQuorum = 2;
@@ -110,7 +112,11 @@ bool Supervisor::run(std::function<void()> on_root) {
     print_notes();
     withdraw();
     log_.record(error.what());
-    throw;
+    const auto* need = dynamic_cast<const NeedsFounding*>(&error);
+    if (mode_ == Mode::kResume || need == nullptr || !need->attempt.was_under_way) throw;
+    connection_.close_now();
+    processes_.end(0);
+    return supervise_founded_anew(folder_, end_, *need);
   }
   if (interrupted() && under_way_ && setup_.options.lockstep) await_steps();
   if (interrupted() || called_off_) stop();
@@ -252,6 +258,10 @@ void Supervisor::look() {
     last_.saves_anyway = plays_sealed_ticks || has_unheard_leader(view, monotonic_now());
     if (last_.held_up || (mode_ == Mode::kResume && !under_way_)) last_.absent = absent_members(view);
     last_.nodes_reachable = std::ranges::count(view.nodes(), true, &NodeView::reachable);
+    for (NodeId node = 0; last_.halted && node < std::min(nodes_remembered_, view.nodes().size()); ++node) {
+      if (!view.nodes()[node].reachable && !view.specs()[node].retired)
+        last_.away.push_back(view.specs()[node].name);
+    }
     for (const NodeId member : view.members()) {
       const NodeView& node = view.nodes()[member];
       last_.any_disk_failed |=
@@ -358,12 +368,12 @@ void Supervisor::steer() {
   const auto resume = [&] {
     order({.after_clock = progress.clock, .end = end_, .even_if_over = progress.over()});
   };
-  if (!last_.halted) leader_lags_since_ = kNever;
+  if (!last_.halted) leader_lags_since_ = halted_since_ = kNever;
   if (!last_.led) return;
   if (noted_clock_ == 0) noted_clock_ = progress.clock;
   if (last_.halted) {
     check_not_past(setup_, progress, end_);
-    return leader_has_all_seen() ? resume() : void();
+    return leader_has_all_seen() && all_nodes_are_back() ? resume() : void();
   }
   // A leader without a clock takes a moment to find that nobody else has one.
   if (under_way_ || !(last_.clocked || progress.over())) return;
@@ -394,6 +404,19 @@ bool Supervisor::leader_has_all_seen() {
   throw NeedsFounding(fmt::format("the input log has come back without the saved ticks {} to {}",
                                   last_.leaders_saved, last_.progress.saved - 1),
                       attempt_);
+}
+
+// Likewise if this command saw none of the lost ticks. The leader checks the nodes that report to it, and a
+// `resume` has made sure of the others at its start.
+bool Supervisor::all_nodes_are_back() {
+  if (!under_way_ || setup_.model.sensors.empty() || folder_.manifest().local || last_.away.empty())
+    return true;
+  halted_since_ = std::min(halted_since_, looked_at_);
+  if (looked_at_ < halted_since_ + kTimeToComeBack) return false;
+  left_waiting_ = true;
+  remember_mark();
+  throw NeedsFounding(fmt::format("going on without {} for now", fmt::join(last_.away, ", ")),
+                      {attempt_.gone, true, attempt_.nodes_searched, attempt_.mended});
 }
 
 // A member that answered a moment ago may have gone since, or may be unable to write.

@@ -57,6 +57,7 @@ class Supervisor {
     std::size_t members_without_log = 0;
     bool held_up = false;             // it cannot go on unless all members take part
     std::vector<std::string> absent;  // members that do not, while it is held up
+    std::vector<std::string> away;    // any nodes of the run, while it is halted
     std::size_t nodes_reachable = 0;
     bool any_disk_hangs = false;   // a member's
     bool any_disk_failed = false;  // a member's
@@ -75,6 +76,7 @@ class Supervisor {
   void check_going();
   void steer();
   bool leader_has_all_seen();
+  bool all_nodes_are_back();
   void check_members();
   void order(const msg::Resume& resume);
   void remember_end();
@@ -115,6 +117,7 @@ class Supervisor {
   Attempt attempt_;
   Nanos absent_since_ = kNever;
   Nanos leader_lags_since_ = kNever;
+  Nanos halted_since_ = kNever;
   bool lacks_state_ = false;  // of a module, on every holder that is up
   bool under_way_ = false;    // the log has taken on this command's end
   std::optional<msg::Resume> ordered_;

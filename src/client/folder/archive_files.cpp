@@ -13,11 +13,8 @@ namespace {
 
 constexpr const char* kArchiveUsers = "folders";
 
-// A folder keeps its inode when it is renamed, and a copy has another.
 std::string mark_in_archive(const std::filesystem::path& run_folder) {
-  struct stat status{};
-  if (stat(run_folder.c_str(), &status) != 0) throw DiskError("cannot read " + run_folder.string());
-  return fmt::format("{}/{}", kArchiveUsers, status.st_ino);
+  return fmt::format("{}/{}", kArchiveUsers, inode_of(run_folder));
 }
 
 std::string archive_stays(const ArchivePlace& place, std::string_view reason) {
@@ -25,6 +22,12 @@ std::string archive_stays(const ArchivePlace& place, std::string_view reason) {
 }
 
 }  // namespace
+
+std::string inode_of(const std::filesystem::path& folder) {
+  struct stat status{};
+  if (stat(folder.c_str(), &status) != 0) throw DiskError("cannot read " + folder.string());
+  return std::to_string(status.st_ino);
+}
 
 void make_archive(const Setup& setup) {
   if (const ArchivePlace place = ArchivePlace::of(setup)) make_durable_folder(place.folder);
@@ -77,20 +80,27 @@ std::string leave_archive(const ArchivePlace& place, const std::filesystem::path
   }
 }
 
-void check_archive_is_own(const Setup& setup, Tick saved) {
-  const ArchivePlace place = ArchivePlace::of(setup);
-  const auto has_later_chunk = [&] {
-    ArchiveFolder archive = open_archive(place);
-    for (ModuleId module = 0; module < setup.model.part_count(); ++module) {
-      if (archive.of_chunk(saved).exists(layout::chunk(setup.id, module, saved))) return true;
-    }
-    return false;
-  };
-  if (!place || !if_readable(has_later_chunk)) return;
-  throw InputError(
-      fmt::format("the archive {} has ticks past this folder's {}, so another copy of the run has gone on. "
-                  "Resume that one, or fork this one",
-                  place.folder, saved));
+std::string renew_lost_archive(const RunFolder& folder) {
+  const ArchivePlace place = ArchivePlace::of(*folder.setup());
+  if (!place) return {};
+  try {
+    const std::filesystem::path path(place.folder);
+    if (open_watched_folder(path.parent_path())->exists(path.filename())) return {};
+    const auto known = folder.manifest().options.find(kArchiveInodeOption);
+    if (known == folder.manifest().options.end() || known->second != inode_of(path.parent_path()))
+      throw DiskError("it is not there");
+    make_archive(*folder.setup());
+    if (folder.manifest().local) note_user_of_archive(place, folder.path());
+    fmt::print(stderr, "the archive {} has been removed, so what only it had is recomputed\n",
+               printable(place.folder));
+    return {};
+  } catch (const DiskError& error) {
+    return fmt::format(
+        "the archive {} cannot be read: {}. Mount it. Only if it is lost for good, make that folder again, "
+        "and "
+        "`myelin resume` recomputes its ticks",
+        place.folder, error.what());
+  }
 }
 
 }  // namespace myelin

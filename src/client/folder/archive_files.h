@@ -6,6 +6,10 @@
 
 namespace myelin {
 
+// A folder keeps it when it is renamed or mounted again. A copy has another, and so has a bare mount point.
+// Throws DiskError.
+std::string inode_of(const std::filesystem::path& folder);
+
 // Nodes never make it, so they take an empty mount point, or a path that is not shared, for an archive that
 // is away. Throws DiskError.
 void make_archive(const Setup& setup);
@@ -27,8 +31,8 @@ void adopt_archive(const RunFolder& folder);
 // Gives a line for the user if it stays.
 std::string leave_archive(const ArchivePlace& place, const std::filesystem::path& run_folder);
 
-// Copies of a local run's folder share one archive, and only one of them can go on. Throws InputError if
-// another has.
-void check_archive_is_own(const Setup& setup, Tick saved);
+// For a resume. If the storage is there without the run's folder, that is made again, and its ticks then
+// count as lost. Gives a line for the user if the archive is away.
+std::string renew_lost_archive(const RunFolder& folder);
 
 }  // namespace myelin

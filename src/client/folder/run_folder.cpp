@@ -1,4 +1,5 @@
 #include "client/folder/run_folder.h"
+#include "client/folder/archive_files.h"
 
 #include <fmt/format.h>
 #include <unistd.h>
@@ -105,6 +106,8 @@ RunFolder RunFolder::create(const fs::path& path, Setup setup, RunManifest manif
   }
   // By this the Python package tells its own command's run from another's in the same place.
   manifest.options["made_by_pid"] = std::to_string(::getpid());
+  if (const std::string& archive = folder.setup_->options.archive; !archive.empty())
+    manifest.options[kArchiveInodeOption] = inode_of(archive);
   folder.write_manifest(std::move(manifest));
   return folder;
 }

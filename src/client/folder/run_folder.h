@@ -13,10 +13,11 @@
 namespace myelin {
 
 // Keys of RunManifest::options.
-inline constexpr const char* kClusterOption = "cluster";    // the cluster file
-inline constexpr const char* kEndOption = "end";            // as last asked for: a stop moves the log's
-inline constexpr const char* kRoverOption = "rover";        // present if the run has the rover
-inline constexpr const char* kGatheredOption = "gathered";  // present in a folder that `gather` made
+inline constexpr const char* kClusterOption = "cluster";  // the cluster file
+inline constexpr const char* kEndOption = "end";          // as last asked for: a stop moves the log's
+inline constexpr const char* kRoverOption = "rover";      // present if the run has the rover
+inline constexpr const char* kArchiveInodeOption = "archive_inode";  // of the folder that --archive named
+inline constexpr const char* kGatheredOption = "gathered";           // present in a folder that `gather` made
 
 // What `run.json` holds beside the format's version and the run's id.
 struct RunManifest {
