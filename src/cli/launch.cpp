@@ -55,6 +55,7 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
                  .lockstep = options.lockstep,
                  .stay = options.stay,
                  .random_moves = options.random_moves};
+  run.keep = options.keep;
   run.archive = options.archive;
   run.archive_replicated = options.archive_replicated;
   run.arms = options.arms;
@@ -82,21 +83,33 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
   return run;
 }
 
-// Without them, the tails of so many neurons take over 50 ms to reach a stand-in. Loopback takes no time.
-// Each costs a message a block, and 400 of them made ticks late.
-bool needs_reserves(const Setup& setup) {
+// Without reserves, the tails of so many neurons take over 50 ms to reach a stand-in.
+bool has_heavy_node(const Setup& setup) {
   constexpr std::size_t kFewNeurons = 25'000;
-  constexpr std::size_t kMostModules = 100;
-  const auto is_local = [](const NodeSpec& node) { return node.host == kLoopback; };
-  if (!setup.options.paced || setup.options.copies == 1 || std::ranges::all_of(setup.nodes, is_local))
-    return false;
-  if (setup.model.part_count() > kMostModules) return false;
   std::vector<std::size_t> neurons(setup.nodes.size());
   for (ModuleId module = 0; module < setup.model.part_count(); ++module) {
     for (const NodeId home : setup.plan.homes[module])
       neurons[home] += setup.model.part(module).neurons.size();
   }
   return std::ranges::max(neurons) > kFewNeurons;
+}
+
+void plan_reserves(Setup& setup, bool allowed) {
+  // A third disk reports each block, and 400 of them made ticks late.
+  constexpr std::size_t kMostModules = 100;
+  // Few nodes seldom fail two at once, and the past of a young and small brain is recomputed in a moment.
+  constexpr std::size_t kFewNodes = 16;
+  constexpr Tick kYouth = 16 * kChunkTicks;
+  RunOptions& options = setup.options;
+  const auto is_local = [](const NodeSpec& node) { return node.host == kLoopback; };
+  allowed &= !std::ranges::all_of(setup.nodes, is_local);
+  const bool is_heavy = has_heavy_node(setup);
+  options.reserves =
+      allowed && options.paced && options.copies == 2 && setup.model.part_count() <= kMostModules && is_heavy;
+  options.quiet_reserves_from = kMaxTick;
+  if (allowed && !options.reserves)
+    options.quiet_reserves_from =
+        is_heavy || setup.nodes.size() > kFewNodes ? 0 : options.first_tick + kYouth;
 }
 
 void refuse_for(const std::string& shortage) {
@@ -131,7 +144,7 @@ Costs plan(Setup& setup, const Costs& costs, const ClusterFile& cluster, const L
   Planning planning = plan_model(setup.model, costs, cluster, options.machines, setup.options.paced);
   refuse_for(planning.shortage);
   setup.plan = std::move(planning.plan);
-  setup.options.reserves = !options.no_reserves && needs_reserves(setup);
+  plan_reserves(setup, !options.no_reserves);
   setup.options.snapshots = snapshot_blocks(options, setup.options.forked_at.value_or(options.first_tick));
   setup.options.unasked_snapshots.clear();
   if (options.machines.cluster.empty()) {

@@ -130,6 +130,15 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
       .add_flag("--archive-replicated", options.archive_replicated,
                 "The archive outlasts the loss of a disk or machine, so it counts as both copies")
       ->needs(archive);
+  const auto store_keep = [&options](const std::string& text) {
+    constexpr double kTicksInAMinute = 60'000;
+    options.keep = std::llround(number_within("--keep", text, 0.001, 1e7) * kTicksInAMinute);
+  };
+  command
+      .add_option_function<std::string>("--keep", store_keep,
+                                        "Keep only so many minutes of spikes; readers recompute older ones")
+      ->type_name("MINUTES")
+      ->excludes(archive);
   const auto store_snapshots = [&options](const std::vector<std::string>& ticks) {
     for (const std::string& tick : ticks)
       options.snapshots.push_back(number_within("--snapshot-at", tick, Tick{0}, kMaxTick));

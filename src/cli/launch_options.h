@@ -47,6 +47,7 @@ struct LaunchOptions {
   bool no_default_snapshots = false;
   std::string archive;  // an absolute path, or empty
   bool archive_replicated = false;
+  Tick keep = 0;
   bool stay = false;  // modules move only for failures
   Arms arms;
   bool rover = false;  // keeps `myelin rover RUN` running beside the nodes

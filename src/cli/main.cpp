@@ -25,6 +25,7 @@
 #include "cli/status_command.h"
 #include "cli/verify_command.h"
 #include "cli/view_command.h"
+#include "fork/dropped_record.h"
 #include "launch/interrupts.h"
 #include "platform/posix/descriptor_budget.h"
 
@@ -61,6 +62,7 @@ int main(int argc, char** argv) {
   undo_inherited_state();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("myelin"));
   spdlog::set_level(spdlog::level::err);
+  recompute_dropped_ticks();
 
   CLI::App app("Runs a spiking brain in real time on many machines, and loses no spike when one fails.",
                "myelin");
