@@ -102,6 +102,7 @@ endforeach()
 add_test(NAME sim.replacements_under_commands COMMAND myelin_sim --commands --seeds 50000688..50000711)
 add_test(NAME sim.slips_under_commands COMMAND myelin_sim --commands --seeds 51000001..51000012)
 add_test(NAME sim.commands_repeat_themselves COMMAND myelin_sim --commands --seeds 150..159 --twice)
+add_test(NAME sim.lost_pairs COMMAND myelin_sim --mode lost-pair --seeds 0..11)
 add_test(NAME sim.noise COMMAND myelin_sim --mode noise --seeds 0..19)
 add_test(NAME sim.drift COMMAND myelin_sim --mode drift --seeds 0..11)
 if(NOT MYELIN_SANITIZE)  # It simulates minutes.
