@@ -76,12 +76,22 @@ constexpr FetchAction next_fetch(const CopyFacts& copy) {
   return state == CopyState::kLate ? FetchAction::kNextBlocksIfAhead : FetchAction::kNextBlocks;
 }
 
-enum class WantedCheckpoints : std::uint8_t { kNone, kAnyNewer, kTwoInAChunk, kOneInAChunk };
+enum class WantedCheckpoints : std::uint8_t {
+  kNone,
+  kAnyNewer,
+  kTwoInAChunk,
+  kOneInAChunk,
+  kOnlyAfterTwoChunks
+};
 
 // A checkpoint is as large as many blocks, and saving waits for the blocks behind it. A copy that trails by
 // little makes its own, and a holder on its way out needs only enough of them to prune.
 constexpr WantedCheckpoints checkpoints_wanted(const CopyFacts& copy) {
-  if (copy.blocks_first || copy.awaits_turn) return WantedCheckpoints::kNone;
+  if (copy.awaits_turn) return WantedCheckpoints::kNone;
+  // That lasts for a time, in which a run that catches up may go through any number of chunks.
+  if (copy.blocks_first)
+    return copy.runner == CopyFacts::Runner::kNone ? WantedCheckpoints::kOnlyAfterTwoChunks
+                                                   : WantedCheckpoints::kNone;
   if (copy.runner != CopyFacts::Runner::kNone)
     return copy.far_behind ? WantedCheckpoints::kAnyNewer : WantedCheckpoints::kNone;
   // Moves and late twins have many made.

@@ -54,6 +54,8 @@ TEST(CopyRecovery, CheckpointsAreFetchedOnlyWhereTheySaveWork) {
       {{.runner = Runs::kReplaying, .far_behind = true}, WantedCheckpoints::kAnyNewer},
       {{.role = HolderRole::kSecondary, .runner = Runs::kNone}, WantedCheckpoints::kAnyNewer},
       {{.role = HolderRole::kExtra, .runner = Runs::kNone}, WantedCheckpoints::kOneInAChunk},
+      {{.role = HolderRole::kExtra, .runner = Runs::kNone, .blocks_first = true},
+       WantedCheckpoints::kOnlyAfterTwoChunks},
   };
   for (int row = 0; const auto& [facts, wanted] : table)
     EXPECT_EQ(checkpoints_wanted(facts), wanted) << row++;
