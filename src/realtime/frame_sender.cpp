@@ -17,18 +17,12 @@ Tick first_to_send(Peer peer, const Audience::Subscription& subscription, Tick n
   return skips ? std::max(next, subscription.source.from()) : next;
 }
 
-// A tick or two of a long link are not worth a frame.
-bool rides_along(Tick unsent, Cadence cadence) { return 4 * unsent >= cadence.batch; }
-
-bool cannot_wait_for_next_round(Tick unsent, Cadence cadence) {
-  return unsent + kTimetableTicks > cadence.batch;
-}
-
-// A frame to a relay makes two, and the next departure is sure to come.
-bool is_wanted(Tick unsent, const Audience::Subscription& subscription, bool (*if_direct)(Tick, Cadence)) {
+bool is_worth_a_frame(Tick unsent, const Audience::Subscription& subscription) {
   if (subscription.leg == msg::Leg::kFromRelay) return unsent > 0;
-  return (subscription.leg == msg::Leg::kToRelay ? cannot_wait_for_next_round : if_direct)(
-      unsent, subscription.cadence);
+  // A frame to a relay makes two, and the next departure is sure to come.
+  if (subscription.leg == msg::Leg::kToRelay) return unsent + kTimetableTicks > subscription.cadence.batch;
+  // A tick or two of a long link are not.
+  return 4 * unsent >= subscription.cadence.batch;
 }
 
 }  // namespace
@@ -52,15 +46,13 @@ bool FrameSender::is_due(const Audience::Subscriber& subscriber,
 FrameSender::Readiness FrameSender::readiness(const Sharing& sharing,
                                               const Audience::Subscriber& subscriber) const {
   const Feeds& feeds = context_.run->feeds;
-  const bool in_round = sharing.round_end != 0;
   // A crowded plan also waits for modules that lack inputs, which only a timetable allows for.
   const auto may_wait = [&](Cadence cadence) {
     return cadence.timetabled || (cadence.batch > 1 && !context_.run->plan.crowded);
   };
   Tick departure = kMaxTick;
   for (const auto& subscription : subscriber.subscriptions) {
-    const Feed& feed = feeds[subscription->feed];
-    if ((in_round && feed.kind == Feed::Kind::kLink) || !is_due(subscriber, *subscription)) continue;
+    if (!is_due(subscriber, *subscription)) continue;
     if (!may_wait(subscription->cadence)) return Readiness::kReady;
     departure = std::min(departure, subscription->cadence.due_at(subscription->next));
   }
@@ -80,7 +72,7 @@ FrameSender::Readiness FrameSender::readiness(const Sharing& sharing,
 
 void FrameSender::send_now(const Audience::Subscriber& subscriber) {
   const auto due = [&](const auto& subscription) { return is_due(subscriber, *subscription); };
-  if (std::ranges::any_of(subscriber.subscriptions, due)) send(subscriber, rides_along);
+  if (std::ranges::any_of(subscriber.subscriptions, due)) send(subscriber);
 }
 
 void FrameSender::send_or_hold(const Sharing& sharing, const Audience::Subscriber& subscriber, Nanos now) {
@@ -88,36 +80,20 @@ void FrameSender::send_or_hold(const Sharing& sharing, const Audience::Subscribe
   const Nanos since = std::min(subscriber.held_since.exchange(kNever), now);
   const Readiness state = readiness(sharing, subscriber);
   if (state == Readiness::kNotDue) return;
-  if (state == Readiness::kReady || now >= since + Sharing::kPatience) return send(subscriber, rides_along);
+  if (state == Readiness::kReady || now >= since + Sharing::kPatience) return send(subscriber);
   subscriber.held_since = since;
-}
-
-bool FrameSender::ends_round(const Audience& audience, Tick end) const {
-  const auto is_done = [&](ModuleId module) {
-    const Tick to = context_.projected[module].to();
-    return to >= end || to < 0;  // or it is not computed here
-  };
-  return std::ranges::all_of(std::views::keys(audience.of_module) | std::views::reverse, is_done) &&
-         audience.sharing->round_end.compare_exchange_strong(end, 0);
 }
 
 void FrameSender::review(const std::shared_ptr<const Audience>& audience, ModuleId module, Nanos began) {
   const auto found = audience->of_module.find(module);
   if (found == audience->of_module.end()) return;
-  const auto notice = [&] {
-    if (due_since_ != kNever) return;
-    due_since_ = began;
-    noticed_at_ = context_.host->now();
-    if (!sharing_) sharing_ = audience->sharing;
-  };
-  const Tick round_end = audience->sharing->round_end;
-  if (round_end != 0 && ends_round(*audience, round_end)) {
-    notice();
-    after_round_ = audience;
-  }
   for (const auto& [subscriber, subscription] : found->second) {
-    if ((round_end != 0 && !is_client(subscriber->peer)) || !is_due(*subscriber, *subscription)) continue;
-    notice();
+    if (!is_due(*subscriber, *subscription)) continue;
+    if (due_since_ == kNever) {
+      due_since_ = began;
+      noticed_at_ = context_.host->now();
+      if (!sharing_) sharing_ = audience->sharing;
+    }
     const auto is_listed = [listed = subscriber](const auto& due) { return due.get() == listed; };
     if (std::ranges::none_of(due_, is_listed)) due_.emplace_back(audience, subscriber);
   }
@@ -126,10 +102,6 @@ void FrameSender::review(const std::shared_ptr<const Audience>& audience, Module
 void FrameSender::send_due(bool busy) {
   const Nanos now = context_.host->now();
   context_.figures.holding.add(now - noticed_at_);
-  if (const auto audience = std::exchange(after_round_, nullptr)) {
-    for (const Audience::Subscriber& subscriber : audience->subscribers)
-      send(subscriber, cannot_wait_for_next_round);
-  }
   bool holds = false;
   std::erase_if(due_, [&](const auto& subscriber) {
     if (busy && !is_client(subscriber->peer) && now < subscriber->sent_at + kBusyGap) return false;
@@ -159,7 +131,7 @@ bool FrameSender::cut(Peer peer, Audience::Subscription& subscription) {
   }
 }
 
-void FrameSender::send(const Audience::Subscriber& subscriber, bool (*wanted)(Tick, Cadence)) {
+void FrameSender::send(const Audience::Subscriber& subscriber) {
   for (const auto& subscription : subscriber.subscriptions) __builtin_prefetch(subscription.get(), 1);
   msg::Frames message;
   message.frames.reserve(subscriber.subscriptions.size());
@@ -168,7 +140,7 @@ void FrameSender::send(const Audience::Subscriber& subscriber, bool (*wanted)(Ti
   bool full = false;
   for (const std::shared_ptr<Audience::Subscription>& subscription : subscriber.subscriptions) {
     const Feed& feed = context_.run->feeds[subscription->feed];
-    if (!is_wanted(unsent(subscriber.peer, *subscription), *subscription, wanted) ||
+    if (!is_worth_a_frame(unsent(subscriber.peer, *subscription), *subscription) ||
         !cut(subscriber.peer, *subscription))
       continue;
     const Frame& frame =

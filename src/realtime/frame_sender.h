@@ -17,9 +17,6 @@ struct Sharing {
 
   // By module: the tick that it will soon reach if its inputs come, or 0 if it is not to be waited for.
   std::vector<std::atomic<Tick>> bound_for;
-  // In a *round*, all modules have the inputs for their few ticks up to this one, and links are sent only
-  // once they are all there. Otherwise it is 0.
-  std::atomic<Tick> round_end = 0;
   std::atomic<Nanos> next_poll = kNever;
 };
 
@@ -71,14 +68,11 @@ class FrameSender {
 
   Tick unsent(Peer peer, const Audience::Subscription& subscription) const;
   Readiness readiness(const Sharing& sharing, const Audience::Subscriber& subscriber) const;
-  bool ends_round(const Audience& audience, Tick end) const;
-  // `wanted` says whether a feed with so many unsent ticks gets a frame.
-  void send(const Audience::Subscriber& subscriber, bool (*wanted)(Tick unsent, Cadence cadence));
+  void send(const Audience::Subscriber& subscriber);
   bool cut(Peer peer, Audience::Subscription& subscription);
 
   TickContext& context_;
   std::shared_ptr<const Sharing> sharing_;
-  std::shared_ptr<const Audience> after_round_;  // that this thread has ended
   std::vector<std::shared_ptr<const Audience::Subscriber>> due_;
   Nanos due_since_ = kNever;
   Nanos noticed_at_ = 0;

@@ -69,7 +69,7 @@ Tick Outlets::goal_of(const Pipeline& pipeline) const {
   return is_slow || pipeline.tick() < pipeline.needed_from ? 0 : pipeline.limit.load();
 }
 
-void Outlets::expect(std::span<const std::shared_ptr<Pipeline>> pipelines, Tick gate, Nanos now) {
+void Outlets::expect(std::span<const std::shared_ptr<Pipeline>> pipelines) {
   for (const auto& pipeline : pipelines) {
     std::atomic<Tick>& bound_for = sharing_->bound_for[pipeline->module()];
     Tick tick = goal_of(*pipeline);
@@ -77,18 +77,6 @@ void Outlets::expect(std::span<const std::shared_ptr<Pipeline>> pipelines, Tick 
     if (!context_.run->plan.crowded) tick = std::min(tick, pipeline->input_until());
     if (bound_for != tick) bound_for = tick;
   }
-  if (std::exchange(gate_, gate) >= gate || sharing_->round_end != 0) return;
-  const auto takes_part = [&](const auto& pipeline) {
-    const Tick tick = pipeline->tick();
-    const auto is_known = [&](FeedId feed) { return pipeline->known_until(feed, tick) >= gate; };
-    return tick < gate && gate - tick <= kTimetableTicks && goal_of(*pipeline) == gate &&
-           (pipeline->input_until() >= gate ||
-            std::ranges::all_of(context_.run->feeds.into(pipeline->module()), is_known));
-  };
-  if (pipelines.empty() || !std::ranges::all_of(pipelines, takes_part)) return;
-  sharing_->round_end = gate;
-  round_began_ = now;
-  for (const auto& pipeline : pipelines) pipeline->round_end.store(gate, std::memory_order_relaxed);
 }
 
 void Outlets::add_subscriber(Audience& audience, Peer peer) const {
@@ -142,10 +130,6 @@ Nanos Outlets::poll(Nanos now, Nanos latest) {
   Nanos wake = congested_.empty() ? latest : std::min(latest, now + kTickLength);
   // This comes first: a hold that begins later sees it, and an earlier one is seen below.
   sharing_->next_poll = wake;
-  if (const Nanos overdue = round_began_ + kTimetableTicks * kTickLength; sharing_->round_end != 0) {
-    if (now < overdue) wake = std::min(wake, overdue);
-    if (now >= overdue && sharing_->round_end.exchange(0) != 0) moved();
-  }
   for (const FeedId feed : context_.relayed) {
     const auto [first, last] = audience_->of_relayed.equal_range(feed);
     for (const auto& [subscriber, subscription] : std::ranges::subrange(first, last) | std::views::values) {

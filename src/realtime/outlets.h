@@ -18,10 +18,8 @@ class Outlets {
   // A track has moved, and not by a compute thread.
   void moved() { context_.frames_left = true; }
 
-  // Says which modules are worth waiting for. Call it before waking threads. `gate` is the pacer's limit if
-  // that lets a round's ticks through at a time, and otherwise 0.
-  void expect(std::span<const std::shared_ptr<Pipeline>> pipelines, Tick gate, Nanos now);
-  bool in_round() const { return sharing_->round_end != 0; }
+  // Says which modules are worth waiting for. Call it before waking threads.
+  void expect(std::span<const std::shared_ptr<Pipeline>> pipelines);
 
   // Call these in turn, and publish the audience between them if it is a new one.
   const std::shared_ptr<const Audience>& audience();
@@ -42,8 +40,6 @@ class Outlets {
   std::set<FeedId> relayed_;
   std::shared_ptr<const Audience> audience_;  // null if it is out of date
   const std::shared_ptr<Sharing> sharing_ = std::make_shared<Sharing>(context_.projected.size());
-  Tick gate_ = 0;
-  Nanos round_began_ = 0;
   FrameSender sender_{context_};
 };
 

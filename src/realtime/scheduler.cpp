@@ -75,23 +75,12 @@ void Scheduler::receive(Peer from, const Message& message) {
   }
 }
 
-// Where waking threads and sending are much of what a node does, each further tick shares that for a
+// Where waking threads and sending are much of what a node does, a second tick shares that for a
 // millisecond of the lead.
 Tick Scheduler::ticks_at_a_time() const {
   Nanos dearest = 0;
-  Nanos all = 0;
-  for (const auto& pipeline : agenda_.pipelines) {
-    dearest = std::max(dearest, pipeline->tick_cost());
-    all += pipeline->tick_cost();
-  }
-  const Nanos lead = context_->run->options.lead;
-  // A round and its messages must end before the next. The margin keeps a node near the limit from changing
-  // to and fro.
-  const Nanos most = std::min<Nanos>(std::ssize(agenda_.pipelines) * kShortTask,
-                                     context_->run->nodes[context_->self].threads * kTickLength);
-  const bool rounds_are_short = 10 * all < (step_ == kTimetableTicks ? 7 : 4) * most;
-  if (lead >= kDefaultLead && rounds_are_short) return kTimetableTicks;
-  return lead >= 4 * kTickLength && 2 * dearest < kShortTask ? 2 : 1;
+  for (const auto& pipeline : agenda_.pipelines) dearest = std::max(dearest, pipeline->tick_cost());
+  return context_->run->options.lead >= 4 * kTickLength && 2 * dearest < kShortTask ? 2 : 1;
 }
 
 Nanos Scheduler::poll_runners(Tick limit) {
@@ -122,8 +111,7 @@ bool Scheduler::is_supplied(Pacer::Gate gate) const {
     const Tick tick = pipeline->tick();
     return tick + step_ >= gate.limit && std::max(tick, pipeline->input_until()) >= gate.limit;
   };
-  return gate.moves_at <= now_ + step_ * kTickLength &&
-         (outlets_.in_round() || std::ranges::all_of(agenda_.pipelines, has_inputs));
+  return gate.moves_at <= now_ + step_ * kTickLength && std::ranges::all_of(agenda_.pipelines, has_inputs);
 }
 
 Nanos Scheduler::poll() {
@@ -138,8 +126,7 @@ Nanos Scheduler::poll() {
     context_->publish(agenda_);
   }
   const unsigned threads = survey(agenda_, UINT_MAX, now_).threads_wanted();
-  outlets_.expect(agenda_.pipelines, step_ == kTimetableTicks && gate.moves_at != kNever ? gate.limit : 0,
-                  now_);
+  outlets_.expect(agenda_.pipelines);
   if (threads > 0) context_->host->wake(threads);
   // Waking for a datagram costs several times as much as reading it.
   if (is_supplied(gate)) {

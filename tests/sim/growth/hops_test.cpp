@@ -97,7 +97,6 @@ TEST(Timetable, EveryHopGainsItsWholeReachWithOneMessageForEachDeparture) {
 }
 
 TEST(Timetable, ANeighbourThatStopsAndCatchesUpIsWaitedForOnceAndBriefly) {
-  // Only the longer lead has rounds.
   for (const auto& [departures, lead] : {std::pair(1U, 3), {2U, 3}, {3U, 3}, {2U, 8}}) {
     TightLoops run(departures, lead * kMillisecond, kMillisecond);
     const TightLoops::Flow sound = run.watch(200 * kMillisecond);

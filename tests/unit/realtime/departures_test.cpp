@@ -97,16 +97,5 @@ TEST_F(Departures, ABusyThreadKeepsFramesForANodeThatHasJustHadSomeUntilItIsFree
   EXPECT_EQ(poll_after(0), 1);
 }
 
-TEST_F(Departures, ARoundIsSentByItsLastModuleOrWhenItIsOverdue) {
-  sharing().bound_for[1] = 0;
-  sharing().round_end = 33;
-  EXPECT_EQ(compute(0, 33), 0);
-  EXPECT_EQ(compute(1, 33), 2);
-  sharing().round_end = 36;
-  EXPECT_EQ(compute(0, 36), 0);
-  EXPECT_LE(next_poll, 3 * kTickLength);
-  EXPECT_EQ(poll_after(next_poll), 1);
-}
-
 }  // namespace
 }  // namespace myelin
