@@ -1,5 +1,7 @@
 # Computing twice only where there is room
 
+This was [deleted](bad-weather.md#what-went-and-what-stayed) after 0.3.0.
+
 ## The problem
 
 Two computing copies of a brain that learns need all the threads there are. One copy would keep pace, but has no twin to hide a failure.

@@ -64,7 +64,7 @@ The full `lab` on 36 machines, in this order. One build varies more than these d
 | **with moves** | 300 | **0.32; 38** |
 | **0.3.0** | 300 | **6.2; 391** |
 
-Their logs led to a more cautious version, on the branch `weather-cautious`. It is **not** in the product: it leaves two bad twins later, and the simulation's spell grew from 92 to 596 ticks, where 300 are allowed. It has three changes, of which the last two may be worth having alone:
+Their logs led to a more cautious version, on the branch `weather-cautious`. It is **not** in the product: it leaves two bad twins later, and the simulation's spell grew from 92 to 596 ticks, where 300 are allowed. It has three changes, and [the second policy](#the-second-policy) has other cures for the last two:
 
 - **A move took 1.5 to 3 s,** not the 0.4 s of small states, and a third were called off. So moving early, at 10% more lost time, did not pay: the copies were mostly still on time. There a machine is left only once they fall behind, or if it is very bad.
 - **An idle machine can hide its host's state.** Spares that were expected to lose 15% lost 30 to 50% at work, showed little again when idle, and were tried again within seconds. There the difference is remembered. The loss itself is not, since a spell that an idle machine does show ends when the probe says so.
@@ -89,15 +89,24 @@ So nodes are filled to a half, and further only to leave a third of the machines
 
 The moves for load and distance, and the heirs of slow nodes, are gone. The last commit with them is 12b0619e, release 0.3.0. No option went.
 
-The verdict for computing late stays for pinned modules, `--stay`, modules that learn, and local nodes. Burst helpers, automatic copies, rounds and the watch over seats stay too: none does this controller's job, and I measured none against it.
+The verdict for computing late stays for pinned modules, `--stay`, modules that learn, and local nodes. The last commit with the next three is 55f4a297.
 
-## Next
+| | what was known | |
+|---|---|---|
+| [automatic copies](automatic-copies.md) | 4.49 s a second against 2.70 for two copies, on separate machines | deleted, with `--copies auto` |
+| the watch over followers' votes | no gain was ever measured. At full size it gave two seats to machines that computed | replaced by [lost time](#the-second-policy), which is blind to a follower's slow disk. No commit waits for one follower |
+| the pacer's [rounds](timetables.md) | no gain on separate machines, since they needed ticks under 0.1 ms | deleted. That costs tiny models on one machine the 15% of their cores that rounds had saved; it was not measured again |
+| burst helpers | "no gain at full size", from single runs | **kept** |
 
-1. Try the cautious version's three changes one by one, with `--arms`, and then the share of spares. Moves of 1.5 to 3 s also come close to the time after which they are called off.
-2. The input log's members and the relays take no notice of lost time, except that the plan goes by earlier runs and moves avoid members.
-3. When no one machine can take all of a bad one's copies, they leave only for load. Groups that keep short loops whole could go to several.
-4. A machine's past ends with its node's process, and which machines turn bad together is known only within a run.
-5. Measure the helpers against plain leads, and delete them if they lose.
+`after_a_burst.py` with 16,000 neurons on a quiet Zen 3, three times in turn with one build, whose helpers could be switched off (branch `weather-no-helpers`). Its replays were left out. The worst lateness in ms:
+
+| | with helpers | without |
+|---|---|---|
+| sound machines | 510, 509, 533 | 536, 536, 709 |
+| one is slow | 608, 606, 562 | 1,250, 1,216, 712 |
+| another is lost too | 756, 779, 656 | 1,125, 1,024, 831 |
+
+Moves cannot take their place, since nothing moves in a burst. At full size, `burst` with and without `--stay` would tell.
 
 ## Two gaps that the gate's seeds showed
 
@@ -105,3 +114,55 @@ The verdict for computing late stays for pinned modules, `--stay`, modules that 
   They are now charged at half the rate, so the verdict falls after 4.5 s if no move has come. `--mode series --seed 1` had the same stall.
 - **A faster spare.** After a burst on sound machines, seed 0 of `--mode burst` moved three copies from a machine that needed 61% of its threads to one that would need 44%. A machine with room and without stalls now stays while its twins keep time.
   Without that last condition, a late run kept a node that left its twin the only sender. Going by the machine's own copies did not hold either, since they were still catching up from the burst.
+
+## The second policy
+
+### What the full run's log showed
+
+Of 2,328 late ticks in five minutes, 1,451 hung on the links between `thalamus0` and `visual12`, a loop of 6 ms that the plan had put on one machine. At tick 42,656 a move was called off with three of its four copies already there, and that side's loop stayed cut for the remaining four minutes.
+Other groups were split likewise, so their pieces took up spares. In one spell a bad machine was not left, because its copies had moved twice in the last minute.
+
+Five of the six longest spells were on members of the input log, and I first took that for the cause. But `report` counts lost time against the time awake, so a member's own threads make it look bad. The member that was "bad" for 77% of the run had nearly as few late ticks as the best machines.
+
+### A model to choose by
+
+Late spells are too rare for a run of five minutes to rank two rules. So a throw-away script replayed the stolen time of 36 real machines under the controller's rules: 12 pairs and 9 spares, with 24 shuffles. An idle machine's figures were tripled for when it works, and it showed 15 to 100% of that while idle.
+The score is the share of time in which both twins are bad, where a machine counts as bad in part from 12% and wholly from 27%. It knows nothing of loops or of what a move costs. Each score is good to about 7% of itself.
+
+| | score, % | moves |
+|---|---|---|
+| the first policy, with moves of 0.5 s | 2.84 | 140 |
+| **a lower threshold beside a twin that loses time,** with no penalty for earlier moves | **1.82** | 160 |
+| the same, with a penalty of 1.2 times for each | 2.20 | 156 |
+| the first, remembering for 90 s what any machine lost beyond its idle figure, as the cautious version does | 5.02 | 77 |
+| the first, choosing by two minutes' mean loss at work | 3.58 | 119 |
+| the lower threshold, remembering for 30 s only after a stay of under 4 s | 1.92 | 140 |
+| the same for stays of under 8 s | 2.29 | 135 |
+| that with `anchors`, at two thresholds | 1.86, 1.68 | 177, 204 |
+| that without `anchors`, and **with three more spares** | **0.92** | 140 |
+| and with both | 0.87 | 199 |
+
+In a variant whose idle machines showed more, moves of 1.5 s scored 3.38 against 2.39, and doubling the threshold beside a sound twin saved a quarter of the moves for 1.77 against 1.70. That is the lever `trust_twins`.
+
+- **A long memory loses.** I had expected it to gain most. But a fit of the same data gives the last second a weight of 0.9 for the next five, and all older figures next to none. Spares are scarce, and distrusting one costs more than trying it.
+  So only a machine that was bad from its copies' arrival on is distrusted. Going by the length of the stay, as in the model, let copies go round 42 times in two minutes among machines that all turn bad under work.
+- **Spares count for most.** A good machine keeps up with one more module, and there were about twelve such. So groups go to those when no spare will do, and come together again later.
+- **Anchors** gain where spares are short, which groups now relieve, and cost moves. They stay a lever.
+- **A move that is called off** does not send its copies back, as the cautious version did, since that is to a bad machine. All go to the best machine for all.
+
+### Samples
+
+Of 1,255 refused samples, 109 had reached a follower in time, and 526 of 1,037 in another run. Those are the leader's, so it now hands over within a second of losing 15% of its time, and not only after eight are lost.
+The others reached none of three machines in time, and at the median had left their sender 0.9 ms late, though it sends at the tick's beginning. That points to the sender's machine, which had 8% stolen. None of this has run on separate machines.
+
+### A module of 32 cells was cut in two
+
+An unpaced run weighed parts only by their share of its time, which has no floor. Once a busy machine's trial put the module at 0.02 ms a tick, two parts were "a tenth faster". No tick under 0.1 ms, the cost of one waking, is cut now.
+
+## Next
+
+1. Run the default at full size, and then the levers `trust_twins`, `anchors` and `no_groups`. Delete those that lose; `anchors` is one file.
+2. A loop that the plan itself cuts is not healed, and the plan's share of spares has never been varied on real machines.
+3. A machine that is too slow to compute could have a seat, which would free three spares.
+4. Which machines turn bad together is known only within a run.
+5. An unpaced run's record [still trails](bugs/21.1-unpaced-record-trails.md).

@@ -44,5 +44,5 @@ The leader's network did not stall, but lagged, which the model lacked. A stall 
 ## Open
 
 - It has not run on separate machines. There, see whether `late_samples.at_a_member_in_time` falls, and whether the hand-overs make ticks late.
-- With all three members bad the lead only goes round. The controller knows of good machines, and could move a seat.
+- With all three members bad the lead only goes round. The controller now [moves seats](bad-weather.md#samples) to good machines.
 - Nothing helps a sender whose own tunnel stands still, other than a longer deadline. By the model it needs under 1.5% of its time stolen.

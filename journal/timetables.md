@@ -1,5 +1,7 @@
 # Timetables, shared departures and rounds
 
+Rounds were [deleted](bad-weather.md#what-went-and-what-stayed) after 0.3.0.
+
 ## The problem
 
 A link of reach 3 with a batch of 2 gains two ticks a hop: a receiver that knows tick 2j may compute 2j+3, but sends only up to 2j+2. Above 1.5 ms one way, such loops sent every tick instead,
