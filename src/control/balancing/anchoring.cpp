@@ -18,8 +18,11 @@ double record_of_twins(const Mover& mover, NodeId node) {
   return worst;
 }
 
+// What the run loses by each share of that node's time.
+double stake(const Mover& mover, NodeId node) { return mover.weight(node) * record_of_twins(mover, node); }
+
 // The spare with the best record that would do for all that node's copies, or kNoNode.
-NodeId best_spare(const Mover& mover, NodeId from) {
+NodeId best_spare(const Mover& mover, NodeId from, double most_stalls) {
   constexpr double kFullerAtMost = 1.25;
   const Copies& copies = mover.residents(from);
   NodeId best = kNoNode;
@@ -27,8 +30,7 @@ NodeId best_spare(const Mover& mover, NodeId from) {
   for (NodeId to = 0; to < mover.run.nodes.size(); ++to) {
     if (!mover.residents(to).empty() || !mover.may_relieve(to, from)) continue;
     const Situation there = mover.feared_on(to, copies);
-    if (there.stalls() <= Situation::kBearableStalls &&
-        there.load <= kFullerAtMost * mover.least.load(from) &&
+    if (there.stalls() <= most_stalls && there.load <= kFullerAtMost * mover.least.load(from) &&
         (best == kNoNode || record(mover, to) < record(mover, best)) && mover.have_room(copies, to))
       best = to;
   }
@@ -38,27 +40,42 @@ NodeId best_spare(const Mover& mover, NodeId from) {
 }  // namespace
 
 void anchor_modules(Mover& mover) {
-  if (mover.restraint.moves_under_way > 0 || mover.run.options.copies == 1 || mover.busy_nodes().empty())
-    return;
-  const NodeId weakest = std::ranges::max(mover.busy_nodes(), {}, [&](NodeId node) {
-    return std::pair(record(mover, node) * record_of_twins(mover, node), record(mover, node));
+  // Of Restraint::Copy::moved, half a minute after a move.
+  constexpr double kRested = 0.5;
+  if (mover.restraint.moves_under_way > 0 || mover.run.options.copies == 1) return;
+  std::vector<NodeId> needy = mover.busy_nodes();
+  std::erase_if(needy, [&](NodeId node) {
+    const double least =
+        std::min({record(mover, node), record_of_twins(mover, node), mover.now_on(node).stalls() / 2});
+    return !mover.pulls("anchors") && Situation{.lost = least}.stalls() <= Situation::kBearableStalls;
+  });
+  if (needy.empty()) return;
+  const NodeId weakest = std::ranges::max(needy, {}, [&](NodeId node) {
+    return std::pair(record(mover, node) * stake(mover, node), record(mover, node));
   });
   const auto gain_on = [&](NodeId node) {
-    const bool is_far_better = record(mover, node) < kFarBetter * record(mover, weakest);
-    return is_far_better ? (record(mover, weakest) - record(mover, node)) * record_of_twins(mover, weakest)
-                         : 0;
+    const bool is_far_better = std::max(record(mover, node), mover.feared_on(node, {}).stalls() / 2) <
+                               kFarBetter * record(mover, weakest);
+    return is_far_better ? (record(mover, weakest) - record(mover, node)) * stake(mover, weakest) : 0;
   };
-  const NodeId spare = best_spare(mover, weakest);
+  // The machine that is given up in the end is as bad.
+  const double most_stalls =
+      std::max(Situation::kBearableStalls, mover.now_on(weakest).stalls() / kFarBetter);
+  const NodeId spare = best_spare(mover, weakest, most_stalls);
   if (spare == kNoNode) return;
   if (gain_on(spare) > kLeastFallOfRisk)
     return mover.move(mover.residents(weakest), spare, "both twins' machines have a poor record");
   const auto gain_by_vacating = [&](NodeId node) {
-    return gain_on(node) - (record(mover, spare) - record(mover, node)) * record_of_twins(mover, node);
+    if (mover.moved(mover.residents(node)) > kRested) return 0.0;
+    const double there = std::max(record(mover, spare), record(mover, weakest));
+    return gain_on(node) - (there - record(mover, node)) * stake(mover, node);
   };
   const NodeId donor = std::ranges::max(mover.busy_nodes(), {}, gain_by_vacating);
-  if (gain_by_vacating(donor) <= kLeastFallOfRisk || !mover.have_room(mover.residents(weakest), donor))
+  // It takes two moves.
+  if (gain_by_vacating(donor) <= std::max(kLeastFallOfRisk, gain_on(donor) / 2) ||
+      !mover.have_room(mover.residents(weakest), donor))
     return;
-  if (const NodeId to = best_spare(mover, donor); to != kNoNode)
+  if (const NodeId to = best_spare(mover, donor, most_stalls); to != kNoNode)
     mover.move(mover.residents(donor), to, "other copies need that machine more");
 }
 

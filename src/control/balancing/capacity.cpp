@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "control/balancing/situation.h"
 #include "control/health/failure_detector.h"
 #include "placement/delays.h"
 
@@ -33,7 +34,6 @@ CapacityGauge::Machine::Machine(const NodeSpec& spec, double surveyed_delay_ms)
     : lost(spec.conditions.stolen, std::max(spec.conditions.stolen, spec.conditions.lost_before)),
       slowness(1 / spec.speed),
       delay_ms(surveyed_delay_ms, surveyed_delay_ms),
-      hidden_loss(kTimeToForgive, 0),
       record(kTimeOfARecord, lost.past()) {}
 
 CapacityGauge::CapacityGauge(const Setup& run)
@@ -50,8 +50,9 @@ void CapacityGauge::add_nodes(const Setup& run) {
     // The survey's figure is to a node like itself, and most frames' other ends are usual nodes.
     const double delay_ms = std::max((spec.conditions.round_trip_ms - surveyed_round_trip_ms_) / 2, 0.0);
     machines_.emplace_back(spec, delay_ms);
-    watches_.push_back(
-        {.surveyed_delay_ms = delay_ms, .log_slowness = {kTimeToTellSpeed, -std::log(spec.speed)}});
+    watches_.push_back({.surveyed_delay_ms = delay_ms,
+                        .log_slowness = {kTimeToTellSpeed, -std::log(spec.speed)},
+                        .hidden_loss = {kTimeToForgive, 0}});
   }
 }
 
@@ -142,20 +143,29 @@ void CapacityGauge::see_stay(NodeId node, Nanos now, Nanos elapsed) {
   constexpr Nanos kArrival = 3 * kSecond;
   Machine& machine = machines_[node];
   Watch& watch = watches_[node];
-  machine.hidden_loss.add(0, elapsed);
-  machine.record.add(machine.lost.instant() + (machine.computes ? 0 : usual_loss_), elapsed);
   if (machine.computes) {
+    // A long round trip is mostly its host's doing too, and shows only in frames.
+    watch.lost_at_last = Situation{0, machine.lost.sure(), machine.delay_ms.sure()}.stalls() / 2;
+    // The first seconds at work say more than any time before.
+    watch.worked = std::clamp(watch.worked + elapsed, kArrival, kTimeOfARecord);
+    machine.record.add(watch.lost_at_last, elapsed * (kTimeOfARecord / watch.worked));
     watch.computes_since = std::min(watch.computes_since, now);
     watch.left_at = now;
-    watch.lost_at_last = machine.lost.sure();
+    machine.further_loss = std::min(usual_loss_, watch.lost_at_last);
     if (now < watch.computes_since + kArrival) watch.lost_at_first = watch.lost_at_last;
     return;
   }
   watch.computes_since = kNever;
-  if (watch.left_at == kNever) return;
-  const double at_work = std::min(watch.lost_at_first, watch.lost_at_last);
-  machine.hidden_loss = {kTimeToForgive, std::max(at_work - machine.lost.instant(), 0.0)};
-  if (now > watch.left_at + kSecond) watch.left_at = kNever;
+  watch.hidden_loss.add(0, elapsed);
+  if (now - kSecond <= watch.left_at) {
+    const double at_work = std::min(watch.lost_at_first, watch.lost_at_last);
+    watch.hidden_loss = {kTimeToForgive, std::max(at_work - machine.lost.instant(), 0.0)};
+  }
+  // One that has just been at work need not be judged by others.
+  const double usual =
+      now - kTimeToForgive < watch.left_at ? std::min(usual_loss_, watch.lost_at_last) : usual_loss_;
+  machine.further_loss = std::max(usual, watch.hidden_loss.mean());
+  machine.record.add(machine.lost.instant() + usual, elapsed);
 }
 
 // One pair alone says nothing of it.

@@ -24,10 +24,8 @@ class CapacityGauge {
     Trend delay_ms;  // what its frames' round trip has beyond the usual one
     Trend trailing{0,
                    0};  // the share of time in which a copy of its own making could not stand in for its twin
-    // What it lost both as its last copies came and as they left, beyond what it showed afterwards. A host
-    // may have room for an idle guest only.
-    Fading hidden_loss;
-    Fading record;  // what it has lost at work, or would have, in the last minutes
+    double further_loss = 0;  // that an idle one would have at work
+    Fading record;  // what it has lost at work, or would have, in the last minutes. A delay counts too
     bool computes = false;
     bool known = false;  // its figures are fresh, and of long enough
   };
@@ -59,10 +57,14 @@ class CapacityGauge {
     Nanos watched = 0;
     double surveyed_delay_ms = 0;
     Fading log_slowness;
+    Nanos worked = 0;
     Nanos computes_since = kNever;
-    Nanos left_at = kNever;  // until the hidden loss has been found
+    Nanos left_at = INT64_MIN;
     double lost_at_first = 0;
     double lost_at_last = 0;
+    // What it lost both as its last copies came and as they left, beyond what it showed afterwards. A host
+    // may have room for an idle guest only.
+    Fading hidden_loss;
     std::deque<float> lost_by_second;
   };
   // Of one node's copies, in one review.

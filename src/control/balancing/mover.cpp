@@ -35,6 +35,12 @@ double Mover::moved(const Copies& copies) const {
   return moved;
 }
 
+double Mover::weight(NodeId node) const {
+  constexpr double kOfACutLoop = 3;
+  const auto is_cut = [&](CopyId copy) { return least.is_in_a_cut_short_loop(copy.module, copy.slot); };
+  return std::ranges::any_of(residents_[node], is_cut) ? kOfACutLoop : 1;
+}
+
 std::vector<Copies> Mover::groups_of(const Copies& copies) const {
   std::vector<Copies> groups;
   for (const CopyId copy : copies) {
@@ -64,8 +70,7 @@ Situation Mover::feared_on(NodeId node, const Copies& further) const {
   const CapacityGauge::Machine& machine = gauge[node];
   double load = least.load(node);
   for (const CopyId copy : further) load += node_of(copy) == node ? 0 : least.load_of(copy.module, node);
-  const double at_work =
-      residents_[node].empty() ? std::max(gauge.usual_loss(), machine.hidden_loss.mean()) : 0;
+  const double at_work = residents_[node].empty() ? machine.further_loss : 0;
   return {load, std::min(machine.lost.feared() + at_work, 0.9), machine.delay_ms.feared(),
           machine.trailing.feared()};
 }

@@ -42,6 +42,8 @@ class Mover {
   NodeId twin_of(CopyId copy) const { return least.node_of(copy.module, 1 - copy.slot); }
   // The most that any of them has.
   double moved(const Copies& copies) const;
+  // How much its stalls cost the run, against those of a node whose short loops are all within it.
+  double weight(NodeId node) const;
   // With no short loop between any two groups. The heaviest comes first.
   std::vector<Copies> groups_of(const Copies& copies) const;
 

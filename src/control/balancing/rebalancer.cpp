@@ -132,7 +132,7 @@ Rebalancing Rebalancer::review() {
   if (tidies) mend_cut_loops(mover);
   relieve_machines(mover);
   if (tidies) reunite_copies(mover);
-  if (tidies && mover.pulls("anchors")) anchor_modules(mover);
+  if (tidies) anchor_modules(mover);
   Moves added;
   for (const entry::Move& move : change.place.moves) add_moves(move.module, move.holders, added);
   for (const auto& [route, copies] : added) begun_.try_emplace(route, context_.now, copies[0]);

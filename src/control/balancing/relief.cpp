@@ -44,7 +44,7 @@ double urgency(const Mover& mover, NodeId node) {
   double of_twins = 0;
   for (const CopyId copy : mover.residents(node))
     of_twins = std::max(of_twins, mover.now_on(mover.twin_of(copy)).strain());
-  return mover.now_on(node).strain() * (1 + of_twins);
+  return mover.weight(node) * mover.now_on(node).strain() * (1 + of_twins);
 }
 
 // The one machine that all should go to, so that their loops stay whole and their messages few, or kNoNode.

@@ -325,6 +325,45 @@ TEST_F(CutLoopTest, ItIsMendedAtOnceEvenAmongBadMachines) {
   EXPECT_EQ(std::max(computing().count(0), computing().count(3)), 2);
 }
 
+// Module 0 is on nodes 0 and 1, and module 1 on nodes 2 and 3. Node 4 is the only spare.
+struct TwoPairsTest : RebalancerTest {
+  TwoPairsTest()
+      : RebalancerTest([](myelin::Setup& setup) {
+          setup.nodes.push_back({.name = "n4", .machine = 4});
+          setup.plan.homes = {{0, 1}, {2, 3}};
+        }) {
+    work = {0.45, 0.45};
+    play(kLongEnough);
+  }
+
+  bool has_a_good_machine(ModuleId module) const {
+    return std::ranges::any_of(std::array{0, 1}, [&](std::size_t slot) {
+      const NodeId node = context.placement.computer(module, slot);
+      return node == 2 || node == 3;
+    });
+  }
+};
+
+TEST_F(TwoPairsTest, AModuleOnTwoBadMachinesGetsOneOfAnothersTwoGoodOnes) {
+  machines[0].stolen = machines[1].stolen = machines[4].stolen = 0.3;
+  EXPECT_THAT(moves_in(40 * kSecond), ElementsAre(HasSubstr("need that machine more"), ::testing::_));
+  EXPECT_TRUE(has_a_good_machine(0));
+  EXPECT_TRUE(has_a_good_machine(1));
+  EXPECT_THAT(play(200 * kSecond), IsEmpty());
+}
+
+TEST_F(TwoPairsTest, ALongRoundTripThatShowsOnlyAtWorkCountsLikewise) {
+  machines[0].round_trip = machines[1].round_trip = machines[4].round_trip = 6 * kMillisecond;
+  play(60 * kSecond);
+  EXPECT_TRUE(has_a_good_machine(0));
+  EXPECT_TRUE(has_a_good_machine(1));
+}
+
+TEST_F(TwoPairsTest, NoGoodMachineIsVacatedForAModuleThatHasOne) {
+  machines[0].stolen = machines[4].stolen = 0.3;
+  EXPECT_THAT(play(200 * kSecond), IsEmpty());
+}
+
 struct PinnedSlowNodeTest : RebalancerTest {
   PinnedSlowNodeTest()
       : RebalancerTest([](myelin::Setup& setup) {

@@ -97,7 +97,8 @@ class SteeredRun : public ::testing::Test, protected LoneNode {
 
   bool reports_times = false;
   std::array<double, 2> work{0.2, 0.2};
-  std::array<Machine, 4> machines;  // one with less than no memory is silent
+  // One with less than no memory is silent.
+  std::vector<Machine> machines{context.run->nodes.size()};
   Ledger ledger{*context.run};
   FailureDetector detector{context};
   Controller controller{context, detector};
