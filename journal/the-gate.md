@@ -72,7 +72,7 @@ A disk's `needed_pages` now always has the newest checkpoint's, and a disk that 
 
 `test_a_stored_run_follows_zones_that_are_named_later` failed once at a load of over 100, and hung in 4 of 24 repeats. `status` showed four holders of one module, which I took for a hand-over that the run's end had cut short.
 In fact the planner had cut that module in two, by its measured cost, and each part had two holders in two zones. The test counted by module, and now counts by part.
-Why a module of 32 cells is worth cutting is still to be asked: the planner now leaves more headroom, and a trial on a busy machine overrates it.
+A trial on a busy machine overrates a module of 32 cells, and [parts had no floor](bad-weather.md#a-module-of-32-cells-was-cut-in-two).
 
 ## One run of `make test-races`
 
