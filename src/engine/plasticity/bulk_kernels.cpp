@@ -4,14 +4,13 @@
 #define HWY_TARGET_INCLUDE "engine/plasticity/bulk_kernels.cpp"
 #include <hwy/foreach_target.h>
 
+#include "engine/plasticity/coded_stream-inl.h"
 #include "engine/plasticity/pair_sums-inl.h"
-#include "engine/plasticity/steps-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
-inline constexpr std::size_t kAhead = kBlock + 256 / kWidth;  // vectors that are fetched before their turn
-inline constexpr std::size_t kFetchedBefore = 12;             // subrows of a call, by the one before
+inline constexpr std::size_t kFetchedBefore = 12;  // subrows of a call, by the one before
 
 // Appends those of some visits. A subrow's short vector is its first, so that the next one writes over it.
 HWY_NOINLINE void list_vectors(const BulkJob& job, std::size_t first, std::size_t last,
@@ -160,21 +159,20 @@ class Blocks {
 
   static HWY_NOINLINE void send(SentWeights& sent, Block block, Slot* slots, std::uint32_t widest) {
     if (!sent.wants_all()) {
-      const NeuronRange wanted = sent.wanted();
       for (Slot* slot = slots; const SynapseVector vector : block) {
-        const Words own = hn::Load(kWord, slot->targets) - splat_word(wanted.first);
-        const auto lanes = hn::And(hn::FirstN(kWord, vector.size), own < splat_word(wanted.size()));
-        hn::Store(hn::IfThenElseZero(lanes, hn::Load(kWord, slot->weights)), kWord, slot->weights);
-        sent.events += hn::CountTrue(kWord, lanes);
+        hn::Store(
+            only_wanted(sent, hn::Load(kWord, slot->targets), vector.size, hn::Load(kWord, slot->weights)),
+            kWord, slot->weights);
         ++slot;
       }
     }
+    const SentWeights::Adder adder = sent.adder();
     // An empty lane's 0 costs less than a branch on each vector's size.
     constexpr std::size_t kAtOnce = kUsual ? kWidth : std::min(kWidth, 4U);
     for (const Slot& slot : std::span(slots, block.size())) {
 #pragma GCC unroll 4
       for (std::size_t lane = 0; lane < kWidth; lane += kAtOnce) {
-        if (lane == 0 || lane < widest) sent.add<kAtOnce>(slot.targets + lane, slot.weights + lane);
+        if (lane == 0 || lane < widest) adder.add<kAtOnce>(slot.targets + lane, slot.weights + lane);
       }
     }
   }
@@ -193,7 +191,10 @@ std::uint32_t visit_subrows(const Kernel& kernel, const BulkJob& job) {
        visit < std::min(visits + kFetchedBefore, job.located) && list.size() < count + kAhead; ++visit)
     list_vectors(job, visit, visit + 1, list);
   list.end_at(std::fill_n(list.room_for(kAhead), kAhead, SynapseVector{job.firsts[0]}));
-  const std::span<const SynapseVector> vectors = list.take().first(count);
+  const std::span<SynapseVector> listed = list.take();
+  if (count == 0) return 0;
+  listed[count] = listed[count - 1];
+  const std::span<const SynapseVector> vectors = listed.first(count);
 
   std::size_t synapses = 0;
   std::uint32_t widest = 0;
@@ -208,7 +209,13 @@ std::uint32_t visit_subrows(const Kernel& kernel, const BulkJob& job) {
   if (job.sent != nullptr) job.sent->expect(synapses);
   job.leftovers.room_for(synapses);
   if constexpr (HWY_TARGET <= HWY_AVX2) {
-    if (is_usual) return Blocks<true, Kernel>::visit(kernel, job, vectors, widest);
+    if constexpr (requires { requires Kernel::kIsCoded; }) {
+      if (is_usual)
+        return job.sent != nullptr ? stream_vectors<true>(kernel, job, vectors)
+                                   : stream_vectors<false>(kernel, job, vectors);
+    } else {
+      if (is_usual) return Blocks<true, Kernel>::visit(kernel, job, vectors, widest);
+    }
   }
   return Blocks<false, Kernel>::visit(kernel, job, vectors, widest);
 }

@@ -21,7 +21,8 @@ struct SynapseVector {
   std::uint16_t size;
 };
 
-inline constexpr std::size_t kBlock = 128 / kWidth;  // vectors that go through each stage together
+inline constexpr std::size_t kBlock = 128 / kWidth;           // vectors that go through each stage together
+inline constexpr std::size_t kAhead = kBlock + 256 / kWidth;  // and that are fetched before their turn
 
 // What is kept of one from stage to stage.
 template <class Held>

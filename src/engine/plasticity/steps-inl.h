@@ -23,6 +23,10 @@ struct RowLanes {
   Floats depression;
 };
 
+HWY_INLINE RowLanes lanes_of(const RowTerms& row) {
+  return {row.limits != 0, splat(row.scale), splat_word(row.limits), splat(row.depression)};
+}
+
 struct StepLanes {
   Words targets;           // counting from the strip's first
   const Columns& records;  // theirs, if the rule has any
@@ -253,6 +257,15 @@ struct TeacherKernel {
   }
 };
 
+// Makes the weights of another part's targets 0, and counts the other events.
+HWY_INLINE Words only_wanted(SentWeights& sent, Words targets, std::uint32_t size, Words weights) {
+  const NeuronRange wanted = sent.wanted();
+  const auto lanes =
+      hn::And(hn::FirstN(kWord, size), targets - splat_word(wanted.first) < splat_word(wanted.size()));
+  sent.events += hn::CountTrue(kWord, lanes);
+  return hn::IfThenElseZero(lanes, weights);
+}
+
 // The stages of Blocks for one of those rules.
 template <class Rule>
 class InFloats {
@@ -260,6 +273,7 @@ class InFloats {
   // A teacher leaves too many for a branch to pay.
   static constexpr bool kLeavesMany = std::is_same_v<Rule, TeacherKernel>;
   static constexpr bool kHasRecords = !std::is_same_v<Rule, ScalingKernel> && !kLeavesMany;
+  static constexpr bool kIsCoded = requires { &Rule::step_of; };
   struct Held {
     Floats step;  // or, from a coded rule, the pairs' shares and the input's
     Floats depression;
@@ -277,31 +291,34 @@ class InFloats {
 
   const void* records() const { return records_; }
 
+  HWY_INLINE Held read_coded(const RowTerms& row, const std::uint32_t* offsets) const {
+    const Columns records = load_records(records_, offsets);
+    const RowLanes terms = lanes_of(row);
+    const auto [shares, unknown] = rule_.shares_of(terms, records);
+    return {shares, floats_in(records.first) * terms.depression, splat_word(0), unknown};
+  }
   template <bool kUsual>
   HWY_INLINE void read(const RowTerms& row, const SynapseVector& vector, std::size_t /*later*/,
                        VectorSlot<Held>& slot) const {
     Held& held = slot.held;
-    Columns records{};
-    if constexpr (kHasRecords) records = load_records(records_, slot.offsets);
-    const Words before =
-        kHasEligibilities ? load_first(eligibilities_ + vector.place, vector.size) : splat_word(0);
-    StepLanes lanes{hn::Load(kWord, slot.targets), records, hn::Load(kWord, slot.weights), floats_in(before)};
-    const RowLanes terms{row.limits != 0, splat(row.scale), splat_word(row.limits), splat(row.depression)};
-    Steps steps;
     if constexpr (kIsCoded) {
-      steps = rule_.shares_of(terms, records);
-      held.depression = floats_in(records.first) * terms.depression;
+      held = read_coded(row, slot.offsets);
     } else {
-      steps = rule_(terms, lanes);
+      Columns records{};
+      if constexpr (kHasRecords) records = load_records(records_, slot.offsets);
+      const Words before =
+          kHasEligibilities ? load_first(eligibilities_ + vector.place, vector.size) : splat_word(0);
+      StepLanes lanes{hn::Load(kWord, slot.targets), records, hn::Load(kWord, slot.weights),
+                      floats_in(before)};
+      const auto [step, unknown] = rule_(lanes_of(row), lanes);
+      held.step = step;
+      held.unknown = unknown;
+      if (!kHasEligibilities || !stores_) return;
+      const Mask known = hn::AndNot(unknown, hn::FirstN(kFloat, vector.size));
+      const Words after = hn::BitCast(kWord, lanes.eligibilities);
+      store_first(either(known, after, before), vector.size, eligibilities_ + vector.place);
+      held.written = either(known, after, splat_word(0));
     }
-    const auto [step, unknown] = steps;
-    held.step = step;
-    held.unknown = unknown;
-    if (!kHasEligibilities || !stores_) return;
-    const Mask known = hn::AndNot(unknown, hn::FirstN(kFloat, vector.size));
-    const Words after = hn::BitCast(kWord, lanes.eligibilities);
-    store_first(either(known, after, before), vector.size, eligibilities_ + vector.place);
-    held.written = either(known, after, splat_word(0));
   }
   HWY_INLINE void find_pairs(std::span<const SynapseVector> /*block*/, VectorSlot<Held>* /*slots*/) const {}
   template <bool kUsual>
@@ -316,7 +333,6 @@ class InFloats {
   }
 
  private:
-  static constexpr bool kIsCoded = requires { &Rule::step_of; };
   static constexpr bool kHasEligibilities = std::is_same_v<Rule, DopamineKernel>;
 
   Rule rule_;
