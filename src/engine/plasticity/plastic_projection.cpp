@@ -233,11 +233,15 @@ std::uint32_t PlasticProjection::visit_exactly(std::uint32_t strip, NeuronRange 
   std::uint32_t checksum = 0;
   for (std::uint32_t visit = rows.first, fetched = rows.first; visit < rows.last; ++visit) {
     if ((visit - rows.first) % kRowsInBulk == 0) {
-      for (std::uint32_t later = fetched; later < std::min(fetched + kRowsInBulk, rows.last); ++later)
+      for (std::uint32_t later = fetched; later < std::min(fetched + kRowsInBulk, rows.last); ++later) {
         synapses_.fetch_start(firsts[later], ends[later], stores_);
+        rule_->prefetch_synapses(firsts[later], std::min(ends[later] - firsts[later], 1U));
+      }
     }
-    for (; fetched < std::min(visit + kFetchedAhead, rows.last); ++fetched)
+    for (; fetched < std::min(visit + kFetchedAhead, rows.last); ++fetched) {
       synapses_.fetch(firsts[fetched], ends[fetched], stores_);
+      rule_->prefetch_synapses(firsts[fetched], ends[fetched] - firsts[fetched]);
+    }
     const Subrow subrow{plan_->rows[visit].row, strip, firsts[visit], ends[visit] - firsts[visit]};
     if (subrow.size > 0) checksum += update(visit, scratch.copy.read(synapses_, subrow), sent, scratch);
   }

@@ -97,6 +97,8 @@ class PlasticityRule {
   virtual void release(const Stretch& /*stretch*/, const SynapseValues& /*values*/, bool /*stores*/) {}
   // What change() will read of some targets.
   virtual void prefetch(NeuronRange /*slots*/) const {}
+  // And of the synapses from a place on, if it has values for each.
+  virtual void prefetch_synapses(std::uint32_t /*first*/, std::uint32_t /*count*/) const {}
   // The same for the leftovers of some rows, or of one target.
   virtual void prefetch_rows(std::span<const DueRow> /*rows*/) const {}
   virtual void prefetch_target(std::uint32_t /*slot*/) const {}

@@ -31,13 +31,20 @@ Bundle shape_of(std::span<const Bundle> bundles, const SlotLayout& layout, Neuro
 }
 
 // Wide strips have long subrows, which use memory and vectors well, but their targets' records must stay in
-// cache. Each thread should have a strip of its own, since threads that share one each need sums for all of
-// it. An own rule has more for each target, and saves it by strip, so threads have no say there.
+// cache. Subrows that fill no vector cost more than those misses. Each thread should have a strip of its own,
+// since threads that share one each need sums for all of it. An own rule has more for each target, and saves
+// it by strip, so threads have no say there.
 std::uint32_t strips_to_join(const Projection& projection, const Bundle& shape, double threads) {
-  constexpr std::uint32_t kWidest = 65'536;
+  constexpr std::uint32_t kWidestNear = UINT16_MAX + 1;
+  constexpr double kShortSubrow = 8;
   if (projection.plasticity.value().own) return std::max(kWidestBand / shape.strip_width, 1U);
+  const bool is_sparse =
+      shape.degree / shape.rows_per_source * kWidestNear < kShortSubrow * shape.targets.size();
+  const std::uint32_t widest = is_sparse ? 4 * kWidestNear : kWidestNear;
   const auto for_each_thread = static_cast<std::uint32_t>(shape.strips / std::max(threads, 1.0));
-  return std::max(std::min(kWidest / shape.strip_width, for_each_thread), 1U);
+  const std::uint32_t most = std::max(std::min(widest / shape.strip_width, for_each_thread), 1U);
+  // As many strips, of which the last is not much narrower.
+  return (shape.strips - 1) / ((shape.strips - 1) / most + 1) + 1;
 }
 
 // Numerics 1 gave these 16 bits, whose errors can add up to more than a thousandth of w_max.
@@ -154,7 +161,7 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
   if (count > UINT32_MAX) throw InputError("a plastic projection has at most 2^32 - 1 synapses in one part");
 
   targets = Buffer<std::uint16_t>(count);
-  if (shape.strip_width > UINT16_MAX + 1) far_targets = Buffer<std::uint8_t>(count);
+  if (joined * shape.strip_width > UINT16_MAX + 1) far_targets = Buffer<std::uint8_t>(count);
   if (are_narrow()) narrow_weights = Buffer<std::uint16_t>(count);
   if (plasticity.own) signed_weights = Buffer<double>(count);
   if (!are_narrow() && !plasticity.own) wide_weights = Buffer<std::uint32_t>(count);
@@ -165,6 +172,8 @@ PlasticSynapses::PlasticSynapses(const Projection& projection, std::span<const B
                   const std::uint32_t target = slot - slots_of_strip(strip / joined).first;
                   targets[place] = target;
                   if (has_far_targets()) far_targets[place] = target >> 16U;
+                  // Or the first ticks would wait for all these pages.
+                  if (has_eligibilities) precision.set(eligibilities, place, 0);
                   plasticity.own ? void(signed_weights[place] = weight)
                                  : set_nearest(place, std::abs(weight) / unit);
                 });

@@ -96,6 +96,7 @@ struct PlasticSynapses {
       ask_for(std::bit_cast<const void*>(own + ((line - own) & if_filled)), writing);
     };
     ask(targets, first, false);
+    if (has_far_targets()) ask(far_targets, first, false);
     are_narrow() ? ask(narrow_weights, first, to_write) : ask(wide_weights, first, to_write);
     if (eligibilities.data() != nullptr) ask(eligibilities, first * precision.width(), to_write);
   }

@@ -120,7 +120,10 @@ class DrawnTsodyks final : public PlasticityRule {
         steps_(context.steps_in_a_ms()),
         drawn_{draw_for_synapses(context, &Plasticity::u), draw_for_synapses(context, &Plasticity::tau_rec),
                draw_for_synapses(context, &Plasticity::tau_facil),
-               context.projection.plasticity.value().tau_psc, Buffer<Resources>(context.synapses.size())} {}
+               context.projection.plasticity.value().tau_psc, Buffer<Resources>(context.synapses.size())} {
+    // Or the first ticks would wait for all these pages.
+    std::fill_n(drawn_.resources.data(), drawn_.resources.size(), Resources{});
+  }
 
   double fire(std::uint32_t /*source*/, Tick /*tick*/, Tick /*age*/, double& /*trace*/) override { return 0; }
   void change(const Stretch& /*stretch*/, const SynapseValues& /*values*/) const override {}
@@ -139,6 +142,11 @@ class DrawnTsodyks final : public PlasticityRule {
       if (stores) drawn_.resources[place] = resources;
       ++place;
     }
+  }
+  void prefetch_synapses(std::uint32_t first, std::uint32_t count) const override {
+    for_each_line(&drawn_.resources[first], count, [](const void* line) { ask_for(line, true); });
+    for (const Buffer<float>* values : {&drawn_.u, &drawn_.tau_rec, &drawn_.tau_facil})
+      for_each_line(&(*values)[first], count, [](const void* line) { ask_for(line, false); });
   }
   bool has_kernel() const override { return false; }
   void fill_in(std::span<const DueRow> /*rows*/, BulkTerms& /*terms*/) override {}

@@ -66,6 +66,25 @@ TEST_P(EachRule, IsFrozenScaledAndSetAsTheReferenceIs) {
   }
 }
 
+Model wide_network(const std::string& rule, NeuronId cells, int longest_delay) {
+  return seeded(module("a") + population("in", 12, "SpikeSourcePoisson", "rate = 40") + module("b") +
+                kTakesInterventions +
+                population("t", cells, "IF_curr_exp", "i_offset = {uniform = [0.5, 2.5]}") +
+                projection("a.in", "b.t", "{fixed_outdegree = 300}", 0.5,
+                           fmt::format("{{uniform = [1, {}]}}", longest_delay)) +
+                learns(rule));
+}
+
+// Long subrows are streamed, and on one thread short ones are joined past 65,536 targets.
+TEST(WideStrips, KeepTheirBitsThroughChangesOnAnyThreads) {
+  const std::string soft = "rule = 'stdp', w_max = 1, mu_plus = 1, mu_minus = 1, delay_is = 'axonal'";
+  const std::string dopamine =
+      "rule = 'dopamine', w_max = 1, delay_is = 'axonal', modulator = {from = 'a.in', delay = 1}";
+  for (const Model& model :
+       {wide_network(soft, 34'000, 2), wide_network(soft, 70'000, 40), wide_network(dopamine, 70'000, 40)})
+    expect_the_same_bits(model, 100, 110, 20, kNumericsVersion, all_changes(model));
+}
+
 TEST(StaticProjection, SendsEachSpikeWithTheWeightOfTheStepThatTakesItIn) {
   for (const std::string& keys : kIntervenedModules) {
     const Model summing = summing_network("", 200, "step = 0.2\n", keys);

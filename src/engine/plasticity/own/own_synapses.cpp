@@ -23,7 +23,9 @@ OwnSynapses::OwnSynapses(const RuleContext& context, const OwnRule& rule, Buffer
     : models_seed_(context.model.seed), steps_(context.model.steps_of(context.projection.to)) {
   const std::uint32_t count = context.synapses.size();
   columns.push_back(std::move(weights));
-  while (columns.size() < rule.layout.width(Side::kSynapse)) columns.emplace_back(count);
+  // They are written, or the first ticks would wait for all their pages.
+  while (columns.size() < rule.layout.width(Side::kSynapse))
+    std::fill_n(columns.emplace_back(count).data(), count, 0);
   const auto has_draws = [](const RuleProgram& program) {
     return program.reads(RuleInput::Kind::kDraw, Side::kSynapse);
   };
