@@ -42,6 +42,23 @@ With one trace for each neuron, which leaves out the delays, Brian2's additive r
 
 Real time was not shown there. With 10.4 million triplet synapses, four threads and a load of 65, two paced runs of 10 s took 15 and 21 s.
 
+## On a quiet machine
+
+An idle Zen 3 with AVX2, as medians of three. The first two rows are `engine_bench` with 50,000 neurons, in turn, and the last two real runs of `benchmarks/learning_rules.py`. All are seconds for a simulated second.
+
+| | `additive` | `own-additive` | `own-triplet` | `dopamine` | `own-dopamine` |
+|---|---|---|---|---|---|
+| as above | 0.97 | 2.33 | 2.60 | 1.33 | 4.03 |
+| records with only what `on_pre` reads, read in vectors; one band's adds in a tight loop; `clip` in two instructions | | 2.01 | 2.13 | | 3.70 |
+| and a round's ages gathered once | 0.94 | 1.91 | 2.20 | 1.30 | 3.68 |
+| over the built-in rule, where the goal is 3 | | 2.0 | 2.3 | | 2.8 |
+
+The changes of the second row were timed only together, and the third gained nothing that shows. Batches of 512 were 3 to 5% slower on Ice Lake. No bit changed.
+Those ratios are of whole ticks. Without the static quarter of a second that all share, by estimate, they are 2.4, 2.8 and **3.2**.
+
+Brian2 standalone took 16.7 s (16.5 to 18.4) for the triplet rule with 20,000 neurons, so an event takes a twentieth of its time, where the goal was a quarter.
+With 16,000 neurons and 10.4 million triplet synapses, three paced runs of 20 s on four threads had no late tick.
+
 ## Two wrong answers
 
 A tester found both. The comparison with Brian2 had missed them.
@@ -54,7 +71,6 @@ A tester found both. The comparison with Brian2 had missed them.
 
 ## What comes next
 
-1. Time all this on a quiet machine, with the built-in rules before and after.
-2. The triplet rule's target has 24 bytes, of which `on_pre` reads 16. Keeping the rest apart, and reading a spike's values in the pass that reads its link, should save a fifth.
-3. `on_pre` cannot have local names, as Brian2's may. Only `w` can be read or set. PyNN takes no own rule.
-4. Targets' variables are brought up to date by one thread, though the strips are independent.
+1. A modulated rule is the dearest. Each round gathers and scatters three values for each synapse.
+2. `on_pre` cannot have local names, as Brian2's may. Only `w` can be read or set. PyNN takes no own rule.
+3. Targets' variables are brought up to date by one thread, though the strips are independent.

@@ -86,7 +86,7 @@ In ns for an event on Zen 3, as medians of three, with six runs side by side:
 | an own triplet rule, whose strips were left as they were | 76 | 72, within the noise |
 
 `check` took a dense projection with drawn Tsodyks parameters to need 200 cores, where it needs 1.6. Its resources had never been written, so the timed ticks were the first to touch 336 MB, as a run's first ticks would.
-Those, eligibilities and own rules' variables are now written while they are built. Four other models of the survey were within 0.9 to 1.6 of the engine's time, and a small one with slow sources at 3.2.
+Those, eligibilities and own rules' variables are now written while they are built, and `check` says 2.0. Four other models of the survey were within 0.9 to 1.6 of the engine's time, and a small one with slow sources at 3.2.
 
 ## Wrong guesses
 
