@@ -181,19 +181,48 @@ void ModuleLog::poll() {
   release_salvage();
   try_unread();
   if (writing_ || !context_.reached(retry_at_)) return;
-  const auto behind = std::ranges::count_if(logged_, [](const auto& entry) { return entry.second.behind(); });
+  std::size_t awaited = 0;
+  std::size_t behind = 0;
+  for (const auto& [module, logged] : logged_) {
+    if (is_spare(module)) continue;
+    ++awaited;
+    behind += logged.behind() ? 1 : 0;
+  }
   if (behind == 0 && error_.empty() && starts() == written_starts_) {
     waiting_since_ = kNever;
-    return;
+    return write_spare_tails();
   }
   waiting_since_ = std::min(waiting_since_, context_.now);
   const RunOptions& options = context_.run->options;
   const auto has_step = [&](const auto& entry) {
     return entry.second.tail.reach() >= context_.progress.savable();
   };
-  const bool all = options.lockstep ? std::ranges::all_of(logged_, has_step)
-                                    : behind == std::ssize(logged_) && options.paced;
+  const bool all =
+      options.lockstep ? std::ranges::all_of(logged_, has_step) : behind == awaited && options.paced;
   if (all || context_.reached(waiting_since_ + kGatherTime)) write();
+}
+
+// Two others compute the module, and usually save its blocks before this disk could.
+bool ModuleLog::is_spare(ModuleId module) const {
+  const Placement& placement = context_.placement;
+  const Holder* own = placement.find(module, context_.self);
+  return own != nullptr && !own->computes && context_.run->options.paced && context_.running() &&
+         context_.progress.draining.empty() &&
+         std::ranges::all_of(placement.extras(module), &Holder::is_guest) &&
+         std::ranges::count(placement.holders[module], true, &Holder::computes) > 1;
+}
+
+// Their blocks come from several nodes, and a sync for each would take half a core.
+void ModuleLog::write_spare_tails() {
+  constexpr Nanos kTimeToSave = 24 * kMillisecond;
+  constexpr Nanos kTimeForNextBlock = 48 * kMillisecond;
+  Nanos wait = kNever;
+  for (const auto& [module, logged] : logged_) {
+    if (logged.behind())
+      wait = std::min(wait, logged.written >= context_.progress.saved ? kTimeToSave : kTimeForNextBlock);
+  }
+  spare_since_ = wait == kNever ? kNever : std::min(spare_since_, context_.now);
+  if (wait != kNever && context_.reached(spare_since_ + wait)) write();
 }
 
 // Changes when a tail is pruned or dropped. Segments may then go, even if nothing more is ever written.
@@ -262,7 +291,7 @@ void ModuleLog::write() {
   const bool follows_own = is_new && !needs_new_segment_;
   needs_new_segment_ = false;
   written_starts_ = starts();
-  waiting_since_ = kNever;
+  waiting_since_ = spare_since_ = kNever;
   writing_ = true;
   lifeline_.on_disk(
       context_.host, DiskLane::kModuleLog,

@@ -26,7 +26,7 @@ class ModuleLog {
   Tick durable(ModuleId module) const { return logged_.at(module).durable; }
   // And so are its checkpoints up to this one.
   Tick durable_checkpoint(ModuleId module) const { return logged_.at(module).durable_checkpoint; }
-  bool idle() const { return !writing_ && waiting_since_ == kNever; }
+  bool idle() const { return !writing_ && waiting_since_ == kNever && spare_since_ == kNever; }
   // Not empty from a failed write until the whole of every tail is in a new segment.
   const std::string& error() const { return error_; }
 
@@ -82,6 +82,8 @@ class ModuleLog {
   void release_spill_files();
   void try_unread();
   Tick starts() const;
+  bool is_spare(ModuleId module) const;
+  void write_spare_tails();
   void write();
   void note_places(const std::vector<LogRecord>& records, const std::vector<FileExtent>& places);
   bool holds_spilled(SegmentNumber segment) const;
@@ -107,6 +109,7 @@ class ModuleLog {
   Tick written_starts_ = 0;
   bool writing_ = false;
   Nanos waiting_since_ = kNever;
+  Nanos spare_since_ = kNever;  // the same, while only spare tails have grown
   Nanos retry_at_ = 0;
   std::string error_;
   Lifeline lifeline_;

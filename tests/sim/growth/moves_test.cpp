@@ -111,6 +111,14 @@ TEST(ThirdDisk, NorForAHolderThatIsPaused) {
   }
 }
 
+TEST(ThirdDisk, ItSyncsEverySecondBlockWhileNothingWaitsForIt) {
+  OneModule run({.reserves = true});
+  const Disk& disk = run.world[run.placement().reserve(0)].files();
+  const std::uint64_t before = disk.syncs();
+  run.world.run_for(100 * kBlockTicks * kTickLength);
+  EXPECT_NEAR(static_cast<double>(disk.syncs() - before), 50, 5);
+}
+
 TEST(ThirdDisk, ItWritesNoChunksAndGoesWithTheRun) {
   OneModule run({.reserves = true});
   run.run_to(3 * kChunkTicks);
