@@ -57,6 +57,8 @@ The median rose, perhaps because relays waited for keepers that only store. They
 
 ## What is open
 
+[Head starts](head-starts.md) have since closed 2 to 4, and count the bytes of 1.
+
 1. **Traffic is not cut.** A third disk takes as much as a reserve did, and a module with both copies away takes twice that. Most of a block is the module's own spikes, which a disk must have to count for a saved tick. What is left to gain is the checkpoint, about a third.
 2. **A move fetches twice its state,** since the chunk's blocks come too, and after the checkpoint, which ages meanwhile. Sending them first needs a tail without a state that the module log can recover.
 3. **One report decides that a guest is level.** A guest that is only just able to keep up takes over at its first lucky moment. It should have to stay level for some hundred milliseconds.

@@ -318,7 +318,8 @@ void Pipeline::compute(Task& task, const RunView& view) {
     case Kind::kCloseBlock:
       for (Bytes& room : checkpoint_rooms_->take()) stepper_->rooms.push_back(std::move(room));
       // In a late run, waiting a block for fresh memory to be touched aside would cost more than it saves.
-      if (limit > task.tick + kBlockTicks && wants_checkpoint.exchange(false)) stepper_->add_checkpoint();
+      if ((limit > task.tick + kBlockTicks || !stepper_->rooms.empty()) && wants_checkpoint_.exchange(false))
+        stepper_->add_checkpoint();
       task.encodes_later =
           has_helpers_ && !crew_ && tick_cost() > 2 * kShortTask && stepper_->may_encode_later();
       return task.encodes_later ? stepper_->end_block() : stepper_->close_block();
@@ -433,19 +434,27 @@ void Pipeline::closed(Tick from, Tick to, const RunView& view) {
 
 void Pipeline::hand_back_block() {
   const bool is_stub = stepper_->block->is_stub();
-  if (!is_stub && wants_checkpoint.exchange(false) && !stepper_->checkpoint) stepper_->add_checkpoint();
+  if (!is_stub && wants_checkpoint_.exchange(false) && !stepper_->checkpoint) stepper_->add_checkpoint();
   timekeeper_.stamp(*stepper_->block);
   context_.host->post_back([output = output_, block = BlockPtr(std::move(stepper_->block)),
                             checkpoint = std::move(stepper_->checkpoint), page = std::move(stepper_->page)] {
     if (output->heeded) output->take_block(block, checkpoint, page);
   });
-  // Touching fresh memory can take 20 times as long as copying the state into it, and both copies of a module
-  // would stall at the same tick.
   if (is_stub) return;
-  for (const std::size_t bytes : stepper_->upcoming_rooms()) {
-    context_.host->compute(
-        kAside, [rooms = checkpoint_rooms_, bytes](Parallel&) { rooms->leave(Bytes(bytes)); }, [] {});
-  }
+  checkpoint_room_ = stepper_->checkpoint_room();
+  for (const std::size_t bytes : stepper_->upcoming_rooms()) order_room(bytes);
+}
+
+// Touching fresh memory can take 20 times as long as copying the state into it, and both copies of a module
+// would stall at the same tick.
+void Pipeline::order_room(std::size_t bytes) {
+  context_.host->compute(
+      kAside, [rooms = checkpoint_rooms_, bytes](Parallel&) { rooms->leave(Bytes(bytes)); }, [] {});
+}
+
+void Pipeline::ask_for_checkpoint() {
+  if (const std::size_t bytes = checkpoint_room_; bytes > 0 && !wants_checkpoint_.exchange(true))
+    order_room(bytes);
 }
 
 }  // namespace myelin

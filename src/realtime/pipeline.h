@@ -87,14 +87,15 @@ class Pipeline {
   Tick known_until(FeedId feed, Tick tick) const;
 
   // --- For the receiving thread.
-  std::atomic<Tick> limit = 0;                 // the first tick that may not begin
-  std::atomic<Tick> round_end = 0;             // no link is sent before it
-  std::atomic<Tick> needed_from = 0;           // nobody waits for earlier ticks, which therefore give way
-  std::atomic<Tick> logged_end = 0;            // earlier ticks are recomputed
-  std::atomic<Tick> turn = 0;                  // among the copies that give way
-  std::atomic<Tick> stepped = 0;               // a robot's step ends here, and must be saved
-  std::atomic<bool> wants_checkpoint = false;  // within two blocks
-  std::atomic<bool> wants_midway = false;      // a checkpoint within the open block
+  std::atomic<Tick> limit = 0;             // the first tick that may not begin
+  std::atomic<Tick> round_end = 0;         // no link is sent before it
+  std::atomic<Tick> needed_from = 0;       // nobody waits for earlier ticks, which therefore give way
+  std::atomic<Tick> logged_end = 0;        // earlier ticks are recomputed
+  std::atomic<Tick> turn = 0;              // among the copies that give way
+  std::atomic<Tick> stepped = 0;           // a robot's step ends here, and must be saved
+  std::atomic<bool> wants_midway = false;  // a checkpoint within the open block
+  // It is made at the first block's end by which its memory is ready, and within two.
+  void ask_for_checkpoint();
   // No more ticks begin. Gives the stepper up once those under way have ended, and until then null.
   std::shared_ptr<Stepper> halt();
 
@@ -162,6 +163,7 @@ class Pipeline {
   void send(const RunView& view);
   void closed(Tick from, Tick to, const RunView& view);
   void hand_back_block();
+  void order_room(std::size_t bytes);
 
   TickContext& context_;
   const ModuleId module_;
@@ -175,6 +177,8 @@ class Pipeline {
   std::unique_ptr<Crew> crew_;
   std::vector<Slice> slices_;
   const std::shared_ptr<Mailbox<Bytes>> checkpoint_rooms_ = std::make_shared<Mailbox<Bytes>>();
+  std::atomic<bool> wants_checkpoint_ = false;
+  std::atomic<std::size_t> checkpoint_room_ = stepper_->checkpoint_room();
 
   alignas(64) Stage front_;  // opening, until its pieces are done, and all that needs the module to itself
   Stage sending_;

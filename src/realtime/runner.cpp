@@ -220,7 +220,7 @@ Nanos Runner::steer(Tick paced_limit, std::uint32_t turn, Nanos now) {
   const Tick new_from = std::max(orders_.logged_end, orders_.moves_in ? paced_limit - kBlockTicks / 4 : 0);
   set(pipeline.needed_from, turn > 0 ? kMaxTick : has_twin() ? new_from : 0);
   set(pipeline.stepped, active ? view_.stepped : 0);
-  if (std::exchange(orders_.wants_checkpoint, false)) pipeline.wants_checkpoint = true;
+  if (std::exchange(orders_.wants_checkpoint, false)) pipeline.ask_for_checkpoint();
   if (std::exchange(orders_.wants_midway, false)) pipeline.wants_midway = true;
   if (!active) return kNever;
 

@@ -61,6 +61,8 @@ class Stepper {
 
   // Makes the open block end with a checkpoint, whether or not one is due. One in pages cannot be hurried.
   void add_checkpoint() { makes_checkpoint_ = pages_ == 0; }
+  // The memory that such a one needs, or 0 if it is in pages.
+  std::size_t checkpoint_room() const { return pages_ == 0 ? checkpoint_bytes_ + checkpoint_bytes_ / 8 : 0; }
   // The memory to make ready now: for a state and a page at the open block's end, or for a large state that
   // is due some blocks later.
   std::vector<std::size_t> upcoming_rooms();
