@@ -21,6 +21,27 @@ Tick longest_reach_from(const Blueprint& run, ModuleId module) {
   return longest;
 }
 
+// The module, and those that short links join to it and that move between the same two nodes.
+std::vector<ModuleId> moving_with(const RunContext& context, ModuleId module, NodeId from, NodeId to) {
+  constexpr Tick kShortReach = 3;
+  std::vector<ModuleId> group{module};
+  const auto add = [&](const Feed& link, ModuleId other) {
+    const auto moves_too = [&](std::size_t slot) {
+      return context.placement.computer(other, slot) == from &&
+             context.placement.bound_for(other, slot) == to;
+    };
+    if (link.reach <= kShortReach && (moves_too(0) || moves_too(1)) && std::ranges::count(group, other) == 0)
+      group.push_back(other);
+  };
+  const Feeds& feeds = context.run->feeds;
+  for (std::size_t done = 0; done < group.size();) {
+    const ModuleWiring& wiring = context.run->wiring.modules[group[done++]];
+    for (const LinkId link : wiring.incoming) add(feeds[link], feeds[link].source);
+    for (const LinkId link : wiring.outgoing) add(feeds[link], feeds[link].target);
+  }
+  return group;
+}
+
 }  // namespace
 
 bool can_lodge(const RunContext& context, ModuleId module, std::size_t slot) {
@@ -151,19 +172,27 @@ void GuestReview::review(std::size_t slot) {
   }
   const bool comes_home = called == nullptr && keeper.computes;
   if (relieved != nullptr && (called != nullptr || comes_home) &&
-      is_level(comes_home ? keeper.node : called->node, relieved->node))
+      may_take_over(comes_home ? keeper.node : called->node, relieved->node))
     *relieved = storing_guest(relieved->node);
-  has_copy_[slot] = called != nullptr && (!keeper.computes || is_level(called->node, keeper.node));
+  has_copy_[slot] = called != nullptr && (!keeper.computes || may_take_over(called->node, keeper.node));
+}
+
+// Short loops keep time best within one node, and a move that is called off must not leave them cut.
+bool GuestReview::may_take_over(NodeId next, NodeId present) const {
+  if (!is_level(module_, next, present)) return false;
+  return !detector_.steady(present) ||
+         std::ranges::all_of(moving_with(context_, module_, present, next),
+                             [&](ModuleId module) { return is_level(module, next, present); });
 }
 
 // It could go on alone: it has all the spikes that receivers may still need, and keeps time.
-bool GuestReview::is_level(NodeId next, NodeId present) const {
-  const CopyStatus* status = detector_.status(module_, next);
+bool GuestReview::is_level(ModuleId module, NodeId next, NodeId present) const {
+  const CopyStatus* status = detector_.status(module, next);
   if (status == nullptr || !status->live || status->lists_lacking > 0 || detector_.overdue(next))
     return false;
   const Tick from = status->head_start == kMaxTick
                         ? status->base
-                        : status->head_start + longest_reach_from(*context_.run, module_);
+                        : status->head_start + longest_reach_from(*context_.run, module);
   return from <= context_.progress.saved && has_stayed_level(*status, next, present);
 }
 
@@ -172,10 +201,10 @@ bool GuestReview::is_level(NodeId next, NodeId present) const {
 bool GuestReview::has_stayed_level(const CopyStatus& status, NodeId next, NodeId present) const {
   constexpr Tick kProof = 3 * kBlockTicks;
   const Tick early = -context_.run->options.lead / kTickLength / 2;
-  const Tick present_lag = detector_.lag(module_, present).value_or(kMaxTick);
+  const Tick present_lag = detector_.lag(status.module, present).value_or(kMaxTick);
   const bool must_hurry = present_lag > kBlockTicks || context_.progress.lateness_us > 0 ||
                           context_.progress.is_draining(present);
-  return detector_.lag(module_, next) <= std::max(present_lag, early) &&
+  return detector_.lag(status.module, next) <= std::max(present_lag, early) &&
          (must_hurry || status.ticks_on_time >= kProof);
 }
 

@@ -41,7 +41,8 @@ class GuestReview {
  private:
   Holder* find(std::size_t slot, Visit visit);
   void review(std::size_t slot);
-  bool is_level(NodeId next, NodeId present) const;
+  bool may_take_over(NodeId next, NodeId present) const;
+  bool is_level(ModuleId module, NodeId next, NodeId present) const;
   bool has_stayed_level(const CopyStatus& status, NodeId next, NodeId present) const;
   bool awaits_head_start() const;
   bool stores_in_time(NodeId keeper) const;

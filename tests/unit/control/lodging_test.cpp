@@ -23,7 +23,7 @@ class LodgingTest : public ::testing::Test, protected testing::LoneNode {
     setup.options.paced = false;
     return setup;
   }
-  LodgingTest() : LoneNode(unpaced()) {
+  explicit LodgingTest(myelin::Setup setup = unpaced()) : LoneNode(std::move(setup)) {
     context.progress.phase = Phase::kRunning;
     context.progress.saved = kLodgedAt;
     context.progress.clock = 1;
@@ -109,6 +109,57 @@ TEST_F(LodgingTest, AHeadStartIsASourceOnlyOfWhatItHas) {
   copies[1][kLeg].held = start - kBlockTicks;
   repaired();
   EXPECT_FALSE(head_start_serves(context, detector, guest, 3, 1));
+}
+
+// The run is paced, and the eye has a short link to the leg. Node 1 computes both, and is early.
+class ShortLinkTest : public LodgingTest {
+ protected:
+  static myelin::Setup joined() {
+    myelin::Setup setup = testing::example_setup();
+    setup.model = parse_model(R"(
+      module = [{ name = "eye", population = [{ name = "p", size = 8, cell = "IF_curr_exp" }] },
+                { name = "leg", population = [{ name = "p", size = 8, cell = "IF_curr_exp" }] }]
+      projection = [{ from = "eye", to = "leg", connect = { fixed_outdegree = 3 }, weight = 4.0, delay = 2 }])");
+    setup.options.sensor_modes.clear();
+    return setup;
+  }
+  ShortLinkTest() : LodgingTest(joined()) {
+    for (const ModuleId module : {0, 1}) be_early(1, module, kLodgedAt);
+    repaired(10 * kMillisecond);
+  }
+  void be_early(NodeId node, ModuleId module, Tick ticks_on_time) {
+    CopyStatus& status = catch_up(node, module);
+    status.computed = kLodgedAt;
+    status.ticks_on_time = ticks_on_time;
+  }
+};
+
+TEST_F(ShortLinkTest, AGuestTakesOverOnlyOnceItHasStayedOnTimeUnlessTheRunIsLate) {
+  lodge(holders(), 0, 3);
+  be_early(3, kLeg, kBlockTicks);
+  EXPECT_EQ(repaired(), "1*, 2*, 3* called");
+  be_early(3, kLeg, 3 * kBlockTicks);
+  EXPECT_EQ(repaired(), "1, 2*, 3* called");
+
+  lodge(holders(), 0, 1);
+  be_early(1, kLeg, 0);
+  EXPECT_EQ(repaired(), "1*, 2*, 3* relieved");
+  context.progress.lateness_us = 1000;
+  EXPECT_EQ(repaired(), "1*, 2*");
+}
+
+TEST_F(ShortLinkTest, BothAreTakenOverTogether) {
+  lodge(context.placement.holders[0], 1, 3);
+  lodge(holders(), 0, 3);
+  for (const ModuleId module : {0, 1}) {
+    be_early(3, module, 3 * kBlockTicks);
+    be_early(3, 1 - module, 0);
+    EXPECT_EQ(repaired(), "1*, 2*, 3* called");
+    EXPECT_EQ(context.placement.computer(0, 1), 1);
+  }
+  be_early(3, 0, 3 * kBlockTicks);
+  EXPECT_EQ(repaired(), "1, 2*, 3* called");
+  EXPECT_EQ(context.placement.computer(0, 1), 3);
 }
 
 TEST_F(LodgingTest, AGuestHandsOnToAnotherAndThatBackToTheKeeper) {
