@@ -45,7 +45,16 @@ Only the first four were built. The others' figures are counts.
 
 ## Measured
 
-MEASURED
+`benchmarks/moves.py --regions 3 --nodes 4 --threads 7 --seconds 25 --gap 900` on 32 cores of Zen 3, three times in turn. The new side has the first three changes of the table. Each figure is one run's median, in ms until all copies are on time:
+
+| copies | before | head starts | of that: built; state here | taken over |
+|---|---|---|---|---|
+| 1 | 333, 269, 319 | 228, 193, 195 | 108 to 121; 120 to 135 | 351, 325, 326 |
+| 2 | 597, 976 | 355, 320, 351 | 162 to 195; 221 to 226 | 490, 426, 463 |
+| 3 | 726, 1,054 | none was drawn | | |
+
+A run had only 9 to 14 moves, and many went to a node that had the module's tail already. No tick was late on either side. The slowest move took 1,183 ms before, and 504 now.
+A tick was readable at p99 after 41 to 46 ms before, and 59 to 64 now, probably since a disk that only stores is needed while a head start lasts.
 
 ## What the bytes are
 
