@@ -141,6 +141,9 @@ Refill Copy::refill() const {
 CopyFacts Copy::facts() const {
   const Holder* holder = context_.placement.find(module_, context_.self);
   const Tick saved = context_.progress.saved;
+  // A run that makes up time passes many chunks in a holder's youth.
+  const bool outgrows_checkpoint =
+      !computation_ && newest().checkpoints().back()->tick + 2 * kChunkTicks < newest().end();
   CopyFacts facts{.role = role(),
                   .computes = holder != nullptr && holder->computes,
                   .run_over = context_.progress.over(),
@@ -150,7 +153,7 @@ CopyFacts Copy::facts() const {
                   .unconfirmed = confirmed().tick + kChunkTicks <= std::min(saved, tail().end()),
                   .runner = CopyFacts::Runner::kNone,
                   .late = late_,
-                  .blocks_first = young() && !learns_ &&
+                  .blocks_first = young() && !learns_ && !outgrows_checkpoint &&
                                   (saving_lags_ || (role() == HolderRole::kExtra && !holder->computes)),
                   .in_reserve = is_third_disk(),
                   .skips_past = awaits_turn() ? std::nullopt : skips_past_,
@@ -336,13 +339,14 @@ void Copy::fail_by_difference(const std::string& other) {
                             other, tail().end()));
 }
 
+// In a late run it is on time once it is no later than the run.
 void Copy::watch_arrival(bool is_on_time) {
   const Tick tick = computation_->tick();
   if (computation_->built()) arrival_->note(Arrival::Step::kBuilt);
   if (tick >= 0) arrival_->note(Arrival::Step::kLoaded);
-  if (is_on_time) arrival_->note(Arrival::Step::kOnTime, tick);
-  if (std::exchange(moved_in_, moves_in()) && !moved_in_ && context_.running())
-    arrival_->note(Arrival::Step::kTookOver, tick);
+  const bool took_over = std::exchange(moved_in_, moves_in()) && !moved_in_ && context_.running();
+  if ((is_on_time && tick >= 0) || took_over) arrival_->note(Arrival::Step::kOnTime, tick);
+  if (took_over) arrival_->note(Arrival::Step::kTookOver, tick);
 }
 
 void Copy::watch_pace(Tick paced_limit) {
@@ -354,7 +358,7 @@ void Copy::watch_pace(Tick paced_limit) {
   if (!computation_ || !context_.run->options.paced) return;
   const Tick to_spare = computation_->tick() + kBlockTicks - paced_limit;
   late_ = to_spare < 0;
-  if (arrival_) watch_arrival(to_spare >= kBlockTicks - context_.run->options.lead / kTickLength);
+  if (arrival_) watch_arrival(to_spare + lateness >= kBlockTicks - context_.run->options.lead / kTickLength);
   if (late_ && context_.running() && !learns_) skips_past_ = worth_skipping();
   if (context_.running() && !late_) context_.wake_at(context_.now + (to_spare + 1) * kTickLength);
 }

@@ -204,7 +204,10 @@ bool GuestReview::has_stayed_level(const CopyStatus& status, NodeId next, NodeId
   const Tick present_lag = detector_.lag(status.module, present).value_or(kMaxTick);
   const bool must_hurry = present_lag > kBlockTicks || context_.progress.lateness_us > 0 ||
                           context_.progress.is_draining(present);
-  return detector_.lag(status.module, next) <= std::max(present_lag, early) &&
+  // Where no copy waits for the clock, one that hears its loops from other nodes always trails by a little.
+  const bool run_is_behind = context_.progress.lateness_us > kBlockTicks * kTickLength / kMicrosecond;
+  const Tick allowance = run_is_behind ? kBlockTicks / 2 : 0;
+  return detector_.lag(status.module, next) <= std::max(present_lag + allowance, early) &&
          (must_hurry || status.ticks_on_time >= kProof);
 }
 

@@ -21,6 +21,7 @@ class LodgingTest : public ::testing::Test, protected testing::LoneNode {
   static myelin::Setup unpaced() {
     myelin::Setup setup = testing::example_setup();
     setup.options.paced = false;
+    setup.options.reserves = true;
     return setup;
   }
   explicit LodgingTest(myelin::Setup setup = unpaced()) : LoneNode(std::move(setup)) {
@@ -146,6 +147,17 @@ TEST_F(ShortLinkTest, AGuestTakesOverOnlyOnceItHasStayedOnTimeUnlessTheRunIsLate
   EXPECT_EQ(repaired(), "1*, 2*, 3* relieved");
   context.progress.lateness_us = 1000;
   EXPECT_EQ(repaired(), "1*, 2*");
+}
+
+TEST_F(ShortLinkTest, InARunThatIsFarBehindAGuestMayTrailByHalfABlock) {
+  lodge(holders(), 0, 3);
+  be_early(3, kLeg, 0);
+  context.progress.lateness_us = 1'000'000;
+  copies[1][kLeg].computed = 2000;
+  copies[3][kLeg].computed = 2000 - kBlockTicks;
+  EXPECT_EQ(repaired(), "1*, 2*, 3* called");
+  copies[3][kLeg].computed = 2000 - kBlockTicks / 2;
+  EXPECT_EQ(repaired(), "1, 2*, 3* called");
 }
 
 TEST_F(ShortLinkTest, BothAreTakenOverTogether) {

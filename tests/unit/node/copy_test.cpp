@@ -118,6 +118,12 @@ TEST_F(CopyTest, AHolderOnItsWayOutAsksForOneCheckpointInAChunk) {
   EXPECT_EQ(fetch_at(20).value_or(msg::Fetch{}).checkpoint, kChunkTicks - 1);
 }
 
+TEST_F(CopyTest, AYoungHolderThatOnlyStoresTakesACheckpointOnceTwoChunksHavePassed) {
+  context.placement.holders[0] = {{1, true}, {3, true}, {0, false}};
+  while (log.tail(0).end() <= 2 * kChunkTicks) log.tail(0).extend(testing::block_at(log.tail(0).end()));
+  EXPECT_EQ(fetch_at(20).value_or(msg::Fetch{}).checkpoint, kChunkTicks - 1);
+}
+
 TEST_F(CopyTest, AFormerHolderDropsATailThatIsFarAheadOnceOthersHaveSavedWithoutIt) {
   context.placement.holders[0] = {{1, true}, {3, true}};
   while (log.tail(0).end() < kChunkTicks) log.tail(0).extend(testing::block_at(log.tail(0).end()));
