@@ -22,6 +22,12 @@ Only the chosen one of each row was built, but for the sensors' row.
 The first version cleared what sensors held. A run then had a trial's bits, but its replay did not. The input log stores a sample that repeats the last without values, and a module gets that as no sample.
 A replay finds more repeats than the run had. So nothing may make a held value differ from the last accepted sample, and a module that takes resets keeps that sample in its state.
 
+A second one: an own rule's variable that never changes may have `w` as its initial value. Working it out again at a reset made a state that no checkpoint had. Such variables now keep their values.
+
+## Figures
+
+In a trial on one thread of a busy Ice Lake, a tick with a reset took 15 ms for a million `stdp` synapses, 43 ms under `dopamine`, and 0.02 ms for a hundred. These are means of one run each.
+
 ## What comes next
 
 - A reset that keeps the weights settles them on one thread. `Learning::settle` could hand out its pieces as a tick does.

@@ -25,7 +25,19 @@ Single runs on an Ice Lake with a load of about 50 on 32 virtual cores, in ms fo
 
 Python's lock limits the first two on several threads: it writes each model of the sweep, and steps the pole. Four processes of NEST would take about 37 ms for a candidate, so there the goal of twice the peer is missed.
 
+## Processes
+
+Two thirds of a CartPole candidate is Python's own work, so threads gained nothing. `processes=` forks the script instead. The children inherit the variants, which closures could not be pickled as.
+The parent takes the variants from their generator first, since Python gives `random` a new seed in each child.
+
+| ms for a trial | 1 thread | 4 threads | 4 processes | NEST, 1 process |
+|---|---|---|---|---|
+| the sweep | 4.9 | 2.3 | 2.1 | |
+| CartPole | 21 | 23 | 8.6 | 86, for 90 steps against Myelin's 115 |
+
+These too are single runs on the Ice Lake, with a load of about 35, and so only leads.
+
 ## What comes next
 
-1. `run.reset`, for episodes within one saved run, is not built. `Engine::load` of tick 0's unlearnt state is near it, but eligibilities lie among the learnt columns, and all modules must reset at one tick.
+1. Time the three jobs on a quiet machine, with `benchmarks/trials.py` and `benchmarks/peers/trials.py` on the same cores. Of the second, only `nest_evolution` has been run.
 2. A vector environment cannot begin one of its trials again while the others go on.

@@ -71,6 +71,9 @@ class ForkOptions(RunOptions, total=False):
     silence: Sequence[tuple[Group, int] | tuple[Group, int, int]]  # from a tick, and until one
     set: Sequence[tuple[Group, float, Mapping[str, float]]]
     set_projection: Sequence[tuple[int, float, Mapping[str, float]]]
+    reset: int | Sequence[int]
+    interventions: bool  # in every module, whatever the model declares
+    model: Model | FilePath  # an edited one
 
 
 class Job:
@@ -278,8 +281,10 @@ def _update_connections(run: Path) -> None:
 def start_fork(run: FilePath, out: FilePath, at: int, ticks: int, **options: Unpack[ForkOptions]) -> Job:
     """Starts a fork, and returns as soon as it can be connected to."""
     folder = Path(out).absolute()
-    flags = _flags({"out": folder, "at": at, "ticks": ticks, **options})
-    return _begin(folder, ["fork", str(Path(run).absolute()), *flags])
+    model = options.pop("model", None)
+    with contextlib.nullcontext() if model is None else model_file(model) as file:
+        flags = _flags({"out": folder, "at": at, "ticks": ticks, "model": file, **options})
+        return _begin(folder, ["fork", str(Path(run).absolute()), *flags])
 
 
 def fork(run: FilePath, out: FilePath, at: int, ticks: int, **options: Unpack[ForkOptions]) -> Path:
@@ -346,12 +351,12 @@ def _flags(options: Mapping[str, object]) -> list[str]:
     for name, value in options.items():
         if value is None:
             continue
-        if name in ("rover", "even", "wait", "no_default_snapshots"):
+        if name in ("rover", "even", "wait", "no_default_snapshots", "interventions"):
             flags += [f"--{name}"] if value else []
         elif name == "archive_replicated":
             flags += ["--archive-replicated"] if value else []
-        elif name == "snapshot_at":
-            flags += [f"--snapshot-at={tick}" for tick in np.ravel(np.asarray(value))]
+        elif name in ("snapshot_at", "reset"):
+            flags += [f"--{name.replace('_', '-')}={tick}" for tick in np.ravel(np.asarray(value))]
         elif name == "without":
             flags += [f"--without={node}" for node in np.ravel(np.asarray(value))]
         elif name in ("silence", "set", "set_projection"):

@@ -8,6 +8,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "cli/edited_fork.h"
 #include "cli/launch.h"
 #include "cli/number_option.h"
 #include "cli/planned_interventions.h"
@@ -25,6 +26,8 @@
 #include "launch/interrupts.h"
 #include "launch/life_cycle.h"
 #include "launch/this_machine.h"
+#include "model/load.h"
+#include "model/toml_field.h"
 #include "rover/inherited_drive.h"
 #include "rover/rover_files.h"
 
@@ -36,6 +39,7 @@ namespace fs = std::filesystem;
 struct ForkArguments {
   fs::path parent;
   Tick at = 0;
+  fs::path model;  // an edited one
   LaunchOptions options;
   PlannedInterventions interventions;
 };
@@ -111,6 +115,7 @@ class Parent {
   // For a new run from where the last seek ended.
   Lineage lineage(MachineOptions& machines, std::span<const entry::Seal> planned = {}) {
     const Model& model = run_.setup()->model;
+    if (!snapshots_.empty()) machines.parts.clear();
     for (ModuleId part = 0; !snapshots_.empty() && part < model.part_count(); ++part)
       machines.parts.push_back(model.part(part));
     return {.forked_at = at_,
@@ -176,12 +181,13 @@ class ScratchRun {
 };
 
 void check_ticks(const ForkArguments& arguments, const Parent& parent) {
-  const Tick first = parent.run().setup()->options.first_tick;
+  const Tick first = first_counted_tick(*parent.run().setup());
+  const Tick least = first_live_tick(*parent.run().setup());
   const LaunchOptions& options = arguments.options;
   if (options.first_tick != 0 && options.first_tick != first)
     throw InputError(fmt::format("a fork keeps the run's first tick, {}", first));
-  if (arguments.at < first || arguments.at > parent.saved()) {
-    throw InputError(fmt::format("--at must be from {} to {}, where the saved ticks of {} end, not {}", first,
+  if (arguments.at < least || arguments.at > parent.saved()) {
+    throw InputError(fmt::format("--at must be from {} to {}, where the saved ticks of {} end, not {}", least,
                                  parent.saved(), arguments.parent.string(), arguments.at));
   }
   if (end_after(first, *options.ticks) < arguments.at) {
@@ -191,8 +197,7 @@ void check_ticks(const ForkArguments& arguments, const Parent& parent) {
 }
 
 // Without pins to nodes that these machines lack.
-Model model_for(const Setup& parent, const MachineOptions& machines) {
-  Model model = parent.model;
+Model model_for(Model model, const MachineOptions& machines) {
   drop_pins_outside(choose_nodes(machines).nodes, model);
   return model;
 }
@@ -245,6 +250,33 @@ void tell_of_short_path(const std::filesystem::path& fork, Tick at) {
   }
 }
 
+void reseed(Model& model, Tick at, std::optional<std::uint64_t> seed) {
+  if (!seed) return;
+  std::erase_if(model.reseedings, [&](const Reseeding& later) { return later.tick >= at; });
+  model.reseedings.push_back({at, *seed});
+}
+
+// None if the parent's model will do. `text` is that of the fork's.
+std::optional<ModelEdit> edit_for(const ForkArguments& arguments, const Setup& parent, Tick end,
+                                  std::string& text) {
+  const bool is_given = !arguments.model.empty();
+  if (is_given) text = read_toml_text(arguments.model);
+  Model model = is_given ? model_for(parse_model(text, arguments.model), arguments.options.machines)
+                         : model_for(parent.model, arguments.options.machines);
+  const auto declare = [&](Model& edited) {
+    return arguments.interventions.declare(edited, arguments.at, end, arguments.options.paced.value_or(true));
+  };
+  if (!is_given && !declare(model)) return std::nullopt;
+  if (model.seed != parent.model.seed)
+    fmt::print(stderr, "the fork keeps the parent's seed, {}; --seed gives it new noise\n",
+               parent.model.seed);
+  ModelEdit edit = compare_models(parent.model, std::move(model), arguments.at, first_counted_tick(parent));
+  // Only now does the model have the declarations that it keeps of the parent's.
+  if (declare(edit.model))
+    edit = compare_models(parent.model, std::move(edit.model), arguments.at, first_counted_tick(parent));
+  return edit.changes_nothing ? std::nullopt : std::optional(std::move(edit));
+}
+
 void fork_run(ForkArguments arguments) {
   LaunchOptions& options = arguments.options;
   check_folder(options.out);
@@ -257,13 +289,14 @@ void fork_run(ForkArguments arguments) {
   while (await_seals(parent->run(), parent->progress(), arguments.at)) parent.emplace(arguments.parent);
   if (parent->run().owns(options.out))
     throw InputError(options.out.string() + " is among the run's own files");
-  options.first_tick = parent->run().setup()->options.first_tick;
+  options.first_tick = first_counted_tick(*parent->run().setup());
+  const Tick end = end_after(options.first_tick, *options.ticks);
   options.model_name = parent->run().setup()->label.model;
   snapshot_blocks(options, arguments.at);  // refuses bad ones before any recomputing
-  const std::string model_text = model_text_of(parent->run());
-  Model model = model_for(*parent->run().setup(), options.machines);
+  std::string model_text = model_text_of(parent->run());
+  std::optional<ModelEdit> edit = edit_for(arguments, *parent->run().setup(), end, model_text);
   const std::vector<entry::Seal> planned =
-      arguments.interventions.seals(model, arguments.at, end_after(options.first_tick, *options.ticks));
+      arguments.interventions.seals(edit ? edit->model : parent->run().setup()->model, arguments.at, end);
   const ForkOrigin origin = parent->origin_at(arguments.at);
   const RunFolder driven = first_of_replays(parent->run());
   if (const std::uint64_t left = origin.interventions_left_behind; left == kUncounted) {
@@ -274,7 +307,16 @@ void fork_run(ForkArguments arguments) {
     fmt::print(stderr, "the fork leaves behind {} intervention{} for tick {} or later\n", left,
                left == 1 ? "" : "s", arguments.at);
   }
+  const std::optional<std::uint64_t> seed = std::exchange(options.seed, std::nullopt);
+  if (edit) {
+    reseed(edit->model, arguments.at, seed);
+    return exit_unless(launch_edited(parent->run(), std::move(*edit), model_text, options, origin, planned));
+  }
 
+  options.first_tick = parent->run().setup()->options.first_tick;
+  options.ticks = end - options.first_tick;
+  Model model = model_for(parent->run().setup()->model, options.machines);
+  if (model.carried) keep_shape_of_states(model, model, options.machines);
   const bool cuts_anew =
       !keeps_parts(model, options.machines) && arguments.at >= options.first_tick + kBlockTicks;
   if (cuts_anew || !(parent->seek(arguments.at) || parent->reach(arguments.at))) {
@@ -282,10 +324,7 @@ void fork_run(ForkArguments arguments) {
     if (!parent.emplace(scratch->path).seek(arguments.at))
       throw RunError("the recomputed state cannot be read");
   }
-  if (const auto seed = std::exchange(options.seed, std::nullopt)) {
-    std::erase_if(model.reseedings, [&](const Reseeding& later) { return later.tick >= arguments.at; });
-    model.reseedings.push_back({arguments.at, *seed});
-  }
+  reseed(model, arguments.at, seed);
   Lineage lineage = parent->lineage(options.machines, planned);
   lineage.origin = origin;
   lineage.inherit = [&, inherit = lineage.inherit](const Setup& setup, const NodeDisks& disks) {
@@ -319,6 +358,8 @@ void add_fork_command(CLI::App& app) {
   add_number(command, "--at", arguments->at, Tick{0}, kMaxTick, "The first tick that is the fork's own")
       ->type_name("TICK")
       ->required();
+  command.add_option("--model", arguments->model, "An edited model file, which takes the state over by name")
+      ->type_name("FILE");
   add_launch_options(command, arguments->options);
   arguments->interventions.add_options(command);
   command.get_option("--out")->required();

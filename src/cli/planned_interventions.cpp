@@ -4,6 +4,7 @@
 
 #include "cli/number_option.h"
 #include "client/interventions.h"
+#include "fork/model_edit.h"
 
 namespace myelin {
 namespace {
@@ -68,16 +69,43 @@ void PlannedInterventions::add_options(CLI::App& command) {
       .add_option("--set-projection", projections_, "Freezes, scales or sets a projection; may be repeated")
       ->type_name(kProjectionForm)
       ->allow_extra_args(false);
+  command.add_option("--reset", resets_, "Puts all but the weights back as they began; may be repeated")
+      ->type_name("TICK")
+      ->allow_extra_args(false);
+  command.add_flag("--interventions", allows_all_, "Lets a script intervene in every module, and reset them");
+}
+
+bool PlannedInterventions::declare(Model& model, Tick at, Tick end, bool paced) const {
+  std::set<ModuleId> modules;
+  bool resets = allows_all_;
+  for (ModuleId module = 0; allows_all_ && module < model.modules.size(); ++module) modules.insert(module);
+  for_each(model, at, end, [&](Tick /*tick*/, const Intervention& intervention) {
+    intervention.reset ? void(resets = true) : void(modules.insert(intervention.group.module));
+  });
+  const std::size_t before = model.sensors.size();
+  const auto add = [&](Sensor::Kind kind, ModuleId module) {
+    declare_interventions(model,
+                          {.to = {module}, .deadline = paced ? 5 : 0, .delay = paced ? 20 : 0, .kind = kind});
+  };
+  for (const ModuleId module : modules) add(Sensor::Kind::kInterventions, module);
+  if (resets) add(Sensor::Kind::kResets, 0);
+  return model.sensors.size() > before;
 }
 
 std::vector<entry::Seal> PlannedInterventions::seals(const Model& model, Tick at, Tick end) const {
   std::vector<entry::Seal> seals;
-  const auto add = [&](Tick tick, Intervention intervention) {
+  for_each(model, at, end, [&](Tick tick, Intervention intervention) {
     if (const std::string fault = fault_in(intervention, model); !fault.empty()) throw InputError(fault);
     snap_times(intervention, model);
     const std::uint32_t sensor = sensor_for(intervention, model);
     seals.push_back({sensor, at, at, {{tick, pack_intervention(intervention, seals.size())}}});
-  };
+  });
+  return seals;
+}
+
+void PlannedInterventions::for_each(const Model& model, Tick at, Tick end,
+                                    const std::function<void(Tick, Intervention)>& add) const {
+  for (const std::string& text : resets_) add(number_within("--reset", text, at, end - 1), reset());
   // A fraction names a step within the tick.
   const auto add_at = [&](const std::string& what, const std::string& time, Intervention change) {
     const std::optional<double> number = parse_number<double>(time);
@@ -109,7 +137,6 @@ std::vector<entry::Seal> PlannedInterventions::seals(const Model& model, Tick at
     add_at("the tick of --set-projection", fields[1],
            set_projection(model, projection_change_of(index, std::span(fields).subspan(2))));
   }
-  return seals;
 }
 
 }  // namespace myelin

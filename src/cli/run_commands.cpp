@@ -12,6 +12,7 @@
 #include "cli/check_json.h"
 #include "cli/check_report.h"
 #include "cli/cluster_share.h"
+#include "cli/edited_fork.h"
 #include "cli/launch.h"
 #include "cli/reading_options.h"
 #include "cli/run_id.h"
@@ -102,6 +103,7 @@ void replay(Arguments& arguments, const std::vector<std::string>& probes) {
   Model model = setup.model;
   std::string model_text = model_text_of(source);
   add_probes(probes, model, model_text);
+  if (model.carried) keep_shape_of_states(setup.model, model, options.machines);
   if (options.out.empty()) {
     options.out = folder_for_probes(source.path());
     std::cerr << "replaying into " << options.out.string() << '\n';
@@ -115,8 +117,10 @@ void replay(Arguments& arguments, const std::vector<std::string>& probes) {
     options.machines.copies = setup.options.copies;
   }
   options.first_tick = setup.options.first_tick;
-  options.ticks = options.ticks.value_or(progress.saved - options.first_tick);
-  if (options.ticks == 0) throw InputError(arguments.subject.string() + " has no saved ticks to replay");
+  options.ticks =
+      (options.ticks ? first_counted_tick(setup) + *options.ticks : progress.saved) - options.first_tick;
+  if (options.first_tick + *options.ticks <= first_live_tick(setup))
+    throw InputError(arguments.subject.string() + " has no saved ticks to replay");
   check_inputs_reach(setup, progress, options.first_tick + *options.ticks);
 
   for (ModuleSpec& module : model.modules) module.nodes.clear();  // these nodes may be others
@@ -138,7 +142,7 @@ void resume(Arguments& arguments) {
   }
   const Setup& setup = *folder.setup();
   const std::optional<Tick>& ticks = arguments.options.ticks;
-  const Tick end = ticks ? end_after(setup.options.first_tick, *ticks)
+  const Tick end = ticks ? end_after(first_counted_tick(setup), *ticks)
                          : std::stoll(folder.manifest().options.at(kEndOption));
   folder.mend_setups();
   const std::string archive_away = renew_lost_archive(folder);

@@ -18,6 +18,7 @@ Pacer::Gate Pacer::gate(Nanos now, Tick step) const {
 
 std::int64_t Pacer::lateness_us(Tick tick, Nanos now) const {
   if (!options_.paced || tick >= view_.end) return kUntimed;
+  if (options_.edited && tick < options_.forked_at) return kUntimed;  // it is dormant
   const std::int64_t late_us = lateness_since_resume_us(tick, now);
   if (tick >= view_.overdue.to) return late_us;
   return std::max(late_us, (view_.overdue.reached - tick - 1) * kTickLength / kMicrosecond);

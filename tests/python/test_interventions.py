@@ -125,7 +125,7 @@ def test_bad_planned_ones_make_no_fork():
     for cause, options in {
         "from 70 to 299": {"silence": [("brain", 69)]},
         "the end of --silence": {"silence": [("brain", 80, 79)]},
-        "must declare interventions": {"silence": [("fixed", 80)]},
+        'unknown module "fixde"': {"silence": [("fixde", 80)]},
         "list of tuples": {"silence": ("brain", 80)},
         "takes GROUP,TICK,NAME": {"set": [("brain.cells", 80, {})]},
         "must be from 0 to 1000": {"set": [("brain.noise", 80, {"rate": -1})]},

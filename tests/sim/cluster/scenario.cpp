@@ -10,6 +10,7 @@
 #include "sim/cluster/random_model.h"
 #include "sim/cluster/weather_scenario.h"
 #include "sim/cluster/zones.h"
+#include "sim/fork/edited_model.h"
 #include "unit/placement/assumed_costs.h"
 
 namespace myelin::sim {
@@ -162,6 +163,8 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
     setup.options.lockstep = true;
     std::ranges::fill(setup.options.sensor_modes, SensorMode::kLockstep);
   }
+  if (Random for_edit(seed ^ 0xed17U); seed / 10'000'000 == 6 && setup.model.parts.empty())
+    edit_model(for_edit, setup);
   // Runs of earlier releases lack it.
   setup.options.exact_end = has_own_cells(seed) || (!setup.model.sensors.empty() && seed % 4 != 3);
 

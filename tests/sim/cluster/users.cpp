@@ -120,7 +120,7 @@ void Reader::see(StreamId stream, const ItemRange& piece) {
 Motor::Motor(Cluster& cluster, std::uint32_t actuator)
     : User(cluster, "an actuator's client"),
       actuator_(actuator),
-      next_(cluster.random().chance(0.5) ? msg::kFromNow : cluster.setup().options.first_tick) {}
+      next_(cluster.random().chance(0.5) ? msg::kFromNow : first_live_tick(cluster.setup())) {}
 
 Nanos Motor::act(Client& client, Nanos now) {
   if (!stream_ && now >= reopen_) stream_ = client.actuator(actuator_, next_);

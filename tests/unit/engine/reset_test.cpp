@@ -40,7 +40,10 @@ TEST_P(EachRule, KeepsAllThatItHasLearntAtAReset) {
   EXPECT_NE(learnt, first);
   recording.step();
   const std::vector<float> kept = weights_of(recording, model);
-  for (std::size_t place = 0; place < kept.size(); ++place) ASSERT_NEAR(kept[place], learnt[place], 1e-4);
+  // In that tick, one rule's weights drift towards their first values.
+  const double drift = rule().find("'mixed'") == std::string::npos ? 0 : 1 - std::exp(-1 / 900.0);
+  for (std::size_t place = 0; place < kept.size(); ++place)
+    ASSERT_NEAR(kept[place], std::lerp(learnt[place], first[place], drift), 1e-4);
   while (recording.run.tick() <= 500) recording.step();
   EXPECT_EQ(weights_of(recording, model), first);
 }

@@ -1,0 +1,33 @@
+# Forks with an edited model
+
+## The problem
+
+A fork took no new sensor, readout or region, and no lesion that its parent had not declared. Rebuilding 40,000 adapting cells from their weights lost their state: they fired at 22 Hz in place of 3.
+
+## Options
+
+Only the chosen one of each row was built.
+
+| Question | Chosen | Others, and why not |
+|---|---|---|
+| where the state lives | in the model, stored and sent as a synapse list is. Replays, reserves, restoration and `gather` then work as they did | in a snapshot that cannot be recomputed, against all that counts on the first tick's state following from the model |
+| | | one model with births and deaths, replayed from tick 0. That takes as long as the training did, and keeps removed things in every index |
+| the ticks before the fork | the run begins at the start of a chunk, its modules are dormant until the fork's tick, and readers begin there | any tick as a first tick, which over a hundred files assume to be aligned. Translating the parent's record, which no replay could compute. Counting from 0, unlike every other fork |
+| translating a state | once, in the command, from engine to engine. Nodes load a plain checkpoint | on each node, which would have to keep the parent's model and engine too |
+| shifted indices | each module, projection and stimulus keeps the index that keys its draws | asking users for a `seed` on each projection before they train |
+| another rule | the projection lists its present weights, and the model remembers its declared wiring for the next edit | setting weights by an intervention, after which a static projection adds its events one by one |
+| other populations in a module | refused | carrying cells by name. The module's bands would change, and so would the targets of its redrawn synapses |
+| an undeclared lesion | the fork adds the declaration, which is an edit | adding a stream to an ordinary fork, whose inherited blocks and digests have none |
+
+## Figures
+
+10,000 adapting cells with 5 million `stdp` synapses got an actuator and a probe after 8 s. In single runs on a busy Ice Lake, 500 more ticks took 4.7 s and 107 MB, against an ordinary fork's 2.4 s and 45 MB. The spikes were the same.
+The first paced fork counted its dormant ticks as overruns, as if a late run had been resumed.
+
+## What comes next
+
+- The record before the fork stays with the parent, and `report` counts the blank ticks.
+- All that is carried must fit in the setup's 1 GiB, and the command builds every module once, so a brain of hundreds of modules is out of reach.
+- A carried module has a list, so it cannot move as a guest, and keeps a copy of its first state in memory. A new module is never split.
+- A projection with other delays could keep its weights, if its pairs were drawn alike.
+- The simulation runs an edited model from its first tick through storms. The fork's own start, with its carried input log, is tested only on real processes.

@@ -1,0 +1,202 @@
+"""A fork with an edited model goes on with its parent's state."""
+
+import re
+
+import myelin
+import numpy as np
+import pytest
+from harness import REPOSITORY
+
+pytestmark = pytest.mark.race
+
+AT, END = 4410, 4700
+LOCKSTEP = {"pace": "lockstep", "threads": 1}
+
+
+def brain(*edits):
+    """`idle` and all that touches it come first, so that its removal shifts every index."""
+    model = myelin.Model(seed=3)
+    cell = model.cell(
+        "adapting",
+        "dv/dt = (I - v)/10 + 0.3*xi : unless refractory; dth/dt = -th/2e4",
+        threshold="v > 1 + th",
+        reset="v = 0; th += 0.002",
+        refractory=3,
+        receptors={"jump": "v"},
+    )
+    rule = model.synapse(
+        "own", "dx/dt = -x/20", on_pre="post += w*(rand() < 0.7); x += 1", on_post="w += 1e-4*x"
+    )
+    idle = None if "without idle" in edits else model.module("idle").population("p", 10, "IF_curr_exp")
+    eye = model.module("eye").population("rods", 40, "SpikeSourcePoisson", params={"rate": 20}, record=False)
+    v1 = model.module("v1", interventions={"deadline": 0, "delay": 4})
+    rest = -60 if "rest" in edits else -65
+    plain = v1.population(
+        "plain", 60, "IF_cond_exp", params={"tau_m": myelin.uniform(15, 25), "v_rest": rest}
+    )
+    own = model.module("motor", step=0.5).population("own", 20, cell)
+    if idle:
+        model.poisson(idle, rate=3000, weight=0.1)
+        model.project(eye, idle, myelin.fixed_outdegree(3), weight=0.1, delay=1)
+        model.project(eye, plain, myelin.fixed_outdegree(1), weight=0, delay=1)  # it shortens the link
+        model.actuator("idle", idle, tau=5)
+    stdp = myelin.stdp(w_max=0.004, delay_is="axonal", A_plus=0.02 if "faster" in edits else 0.01)
+    plasticity = None if "frozen" in edits else stdp
+    model.project(
+        eye,
+        plain,
+        myelin.fixed_outdegree(20),
+        weight=0.002,
+        delay=myelin.uniform(9, 30),
+        plasticity=plasticity,
+    )
+    model.project(plain, own, myelin.probability(0.3), weight=0.05, delay=12, plasticity=rule)
+    model.project(own, plain, myelin.fixed_outdegree(10), weight=myelin.normal(0.002, 0.0005), delay=7)
+    model.poisson(plain, rate=1000, weight=0.002)
+    if "more" in edits:
+        arm = model.module("arm").population("p", 10, "IF_curr_delta")
+        model.project(plain, arm, myelin.all_to_all(), weight=1, delay=2)
+        model.sensor("touch", arm, deadline=0, delay=1)
+        model.actuator("arm", arm, tau=5)
+        model.probe(own, "th")
+    model.sensor("light", eye, kind="rate", channels=2, deadline=0, delay=5)
+    model.sensor("push", own, deadline=0, delay=3)
+    model.actuator("wheels", own, channels=2, tau=50)
+    model.probe(plain[:3])
+    return model
+
+
+def drive(run, until):
+    while (tick := run.tick()) < until:
+        run.step(min(10 - tick % 10, until - tick), {"light": [tick // 10 % 7 * 5, 10], "push": [0.5]})
+
+
+def seen(folder, start=AT):
+    with myelin.connect(folder) as run:
+        names = np.array([module.name for module in run.info.modules])
+        spikes = [
+            row
+            for batch in run.spikes(["v1", "motor"], start=start)
+            for row in zip(batch.tick, names[batch.module], batch.neuron, batch.step, strict=True)
+        ]
+        probe = len(run.info.probes) - 1
+        values = [batch.values[probe] for batch in run.probes(["v1"], start=start)]
+        wheels = [
+            batch.values[len(run.info.actuators) - 1] for batch in run.actuators(["motor"], start=start)
+        ]
+        last = len(run.info.projections) - ("arm" in names)
+        weights = [run.synapses(index).weight.tolist() for index in range(last - 3, last)]
+        return spikes, np.concatenate(values).tolist(), np.concatenate(wheels).tolist(), weights
+
+
+@pytest.fixture
+def parent(cli):
+    """A lesion, a scale and a parameter are in its state at AT, and another change is under way."""
+    with myelin.start(brain(), "parent", END, split="v1=2", **LOCKSTEP) as job, job.connect() as run:
+        run.silence("v1.plain[50:]", 100, AT + 100)
+        run.set("v1.plain[:5]", 200, i_offset=0.1)
+        run.set_projection(4, 300, scale=1.5)
+        run.set_projection(2, AT - 2, scale=0.9)
+        drive(run, END)
+    return "parent"
+
+
+def fork(parent, out, model, at=AT, **options):
+    with (
+        myelin.start_fork(parent, out, at, END, model=model, **LOCKSTEP, **options) as job,
+        job.connect() as run,
+    ):
+        assert run.tick() == at
+        drive(run, END)
+        return run.info
+
+
+def test_what_an_edit_does_not_touch_has_the_parents_bits(parent, cli):
+    expected = seen(parent)
+    assert len(expected[0]) > 300
+    assert fork(parent, "same", brain()).fork.edited_at is None
+    assert seen("same", 0) == seen(parent, 0)
+
+    info = fork(parent, "edited", brain("without idle", "more"))
+    assert (info.first_tick, info.fork.edited_at) == (AT, AT)
+    assert info.fork.afresh == "module arm; sensor touch; actuator arm; projection 3 (v1.plain to arm.p)"
+    assert seen("edited", 0) == expected
+    with myelin.connect("edited") as run:
+        assert next(iter(run.probes(["motor"]))).values[0][0].min() > 0.01
+        assert sum(len(batch.tick) for batch in run.spikes(["arm"])) > 10
+        assert [(each.neurons, each.stop) for each in run.lesions()] == [(range(50, 60), AT + 104)]
+
+    assert seen(myelin.replay("edited", "again", END, threads=1)) == expected
+    # While spikes of the first parent are still under way. The second edit brings the short link back.
+    fork("edited", "plain", None, at=AT + 3)
+    fork("edited", "back", brain(), at=AT + 3)
+    assert seen("plain") == expected and seen("back") == seen(parent, AT + 3)
+    with myelin.start_resume("edited", END + 20) as job, job.connect() as run:
+        drive(run, END + 20)
+        assert run.saved() == END + 20
+    cli("verify", "edited", "--rebuild")
+    cli("gather", "edited", "--out", "gathered")
+    assert seen(myelin.replay("gathered", "once more", END, threads=1))[0] == expected[0]
+
+
+def test_another_rule_keeps_the_weights_and_other_parameters_the_potentials(parent):
+    with myelin.connect(parent) as run:
+        learnt = run.synapses(2, at=AT)
+        potentials = next(iter(run.probes(start=AT))).values[0][0]
+    assert learnt.weight.std() > 1e-4
+    assert (
+        fork(parent, "faster", brain("faster")).fork.afresh
+        == "the traces of projection 2 (eye.rods to v1.plain)"
+    )
+    assert fork("faster", "frozen", brain("frozen", "rest")).fork.afresh == ""
+    for folder, tick in [("faster", AT), ("frozen", END)]:
+        with myelin.connect(folder) as run:
+            kept = run.synapses(2, at=tick)
+            order = np.lexsort([kept.weight, kept.delay, kept.target, kept.source])
+            own = np.lexsort([learnt.weight, learnt.delay, learnt.target, learnt.source])
+            np.testing.assert_array_equal(kept.target[order], learnt.target[own])
+            np.testing.assert_allclose(kept.weight[order], learnt.weight[own], atol=1e-7)
+            np.testing.assert_allclose(next(iter(run.probes())).values[0][0], potentials, atol=0.5)
+
+
+def test_any_fork_can_be_lesioned_frozen_or_reset(parent):
+    changes = {
+        "silence": [("motor", AT + 50)],
+        "set_projection": [(3, AT, {"learning": False})],
+        "reset": AT + 100,
+    }
+    myelin.fork(parent, "lesioned", AT, END, pace=False, threads=1, **changes)
+    with myelin.connect("lesioned") as run:
+        ticks = np.concatenate([batch.tick for batch in run.spikes(["motor"])])
+        assert ticks.min() >= AT and AT + 40 < ticks.max() < AT + 50
+        np.testing.assert_array_equal(run.synapses(3).weight, run.synapses(3, at=AT).weight)
+        assert next(iter(run.actuators(["motor"], start=AT + 100))).values[1].max() == 0
+    with (
+        myelin.start_fork(parent, "live", AT, END, interventions=True, **LOCKSTEP) as job,
+        job.connect() as run,
+    ):
+        run.silence("motor", AT + 50)
+        drive(run, END)
+    assert max(tick for tick, module, *_ in seen("live")[0] if module == "motor") in range(AT + 40, AT + 50)
+
+
+def test_a_paced_one_times_only_its_own_ticks(parent, cli):
+    myelin.fork(parent, "paced", AT, AT + 100, model=brain("more"), threads=1)
+    assert all(int(row["tick"]) >= AT for row in cli.rows("paced", "overruns"))
+    assert {tick for tick, *_ in seen("paced", 0)[0]} <= set(range(AT, AT + 100))
+
+
+def test_an_edit_that_would_lose_state_is_refused_with_its_cause(parent, cli):
+    larger = myelin.Model()
+    larger.module("v1").population("plain", 61, "IF_cond_exp")
+    with pytest.raises(myelin.InputError, match=r'module "v1" has other populations, sizes'):
+        myelin.fork(parent, "larger", AT, END, model=larger)
+    with pytest.raises(myelin.InputError, match="--split cannot change the parts"):
+        myelin.fork(parent, "cut", AT, END, model=brain("more"), split="off")
+    assert not (cli.folder / "larger").exists() and not (cli.folder / "cut").exists()
+
+
+def test_the_manuals_examples_run_in_order(cli, capsys):
+    page = (REPOSITORY / "docs/guide/edited-forks.md").read_text()
+    exec("\n".join(re.findall(r"```python\n(.*?)```", page, re.S)), {})
+    assert capsys.readouterr().out == "module arm; actuator reach; projection 1 (v1.cells to arm.cells)\n"
