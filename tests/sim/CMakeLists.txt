@@ -126,3 +126,7 @@ must_catch(duplicated-frame 0..29 "the record of .* and the oracle disagree")
 must_catch(early-spike 0..29 "the record of .* and the oracle disagree")
 must_catch(empty-disk-vote 0..999
            "of the log changed|follows tick|older state|moved back|log contradicts|intake of .* disagree|more than one disk|a reader has tick [0-9]+, but only" --fail-fast)
+
+# They are the longest, so ctest is to start them first.
+get_property(sweeps DIRECTORY PROPERTY TESTS)
+set_tests_properties(${sweeps} PROPERTIES COST 100)
