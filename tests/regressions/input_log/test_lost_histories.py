@@ -49,7 +49,7 @@ def test_a_holder_that_returns_late_brings_no_chunk_that_the_command_never_saw(c
     step("run", 1000, 0.3)
     command.wait()
     with promise():
-        assert list(lab.data(3).glob("*/record/1/*/00000000.given-up-*"))
+        wait_until(lambda: list(lab.data(3).glob("*/record/1/*/00000000.given-up-*")), "n3 sets it aside")
         await_verified(cli, "run")
         lab.kill(1)
         digest = cli.digest("run")
