@@ -111,6 +111,7 @@ if(NOT MYELIN_SANITIZE)  # It simulates minutes.
     math(EXPR last "${first} + 1")
     add_test(NAME sim.weather_${first}_to_${last} COMMAND myelin_sim --mode weather --seeds ${first}..${last})
   endforeach()
+  add_test(NAME sim.crowded_hosts COMMAND myelin_sim --mode weather --seeds 1000..1001)
   add_test(NAME sim.burst COMMAND myelin_sim --mode burst --seeds 0..9)
   add_test(NAME sim.late COMMAND myelin_sim --mode late --seed 0)
 endif()
