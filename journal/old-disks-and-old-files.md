@@ -60,7 +60,15 @@ Drawn at random, they caught none of three fixes that I took out, in 22 seeds: e
 | `delete` needs a known end | 5 of 25 |
 | Those two, and commands ask for the nodes that their file lacks, before the first two had their slips | 7 of 40 |
 
-The sources of 0.3.0 were not tried, since the simulation no longer builds on them.
+The sources of 0.3.0 were not tried, since the simulation no longer builds on them. So each of its flaws was put back by itself, and the gate's own 12 seeds were run:
+
+| As in 0.3.0 | Seeds that fail | By |
+|---|---|---|
+| Nodes forget additions | 4 | `stop` drops saved ticks |
+| Commands do without nodes that their file lacks | 3 | `stop` drops saved ticks, an entry changes, or the run cannot be read |
+| `delete` needs no known end | at least 1 | it erases a run that has not ended |
+
+Without the 3 s below, no seed had failed when that run was cut short, and `ReadErrorsThatPassCostTwoMembersNoLog` passed. So that mend may have no test.
 
 **It found a loss at once,** in 2 of 118 seeds. Two followers restarted while none of their files could be read. The leader had not yet resigned, so each took its word that two other disks had the log, set its own aside, and wrote an empty one.
 A node now does that only on a word that comes 3 s after it left the log, by when a leader without a second voter has resigned. Bringing the file back was not enough, since the empty log had taken its place.
@@ -93,7 +101,7 @@ A file's date would not do, since a copy has a new one.
 
 Checking the returning holder's chunks, as I had planned, leaks: a reader may ask first, and a holder that returns after the end is never compared. Readers cannot check a chunk, since its digest covers the state.
 A founding covers all of them, and the earlier objection to it was that `run` could not found. It now hands over to a resume's supervisor, but only with sensors, and only once all members are back and another node has stayed away for 3 s.
-Such an outage costs those 3 s more, and the rover starts again. If a member dies during that founding, `run` fails where it would have waited.
+Such an outage costs those 3 s and the founding's wait for that node, about 7 s in all, and the rover starts again. If a member dies during that founding, `run` fails where it would have waited.
 
 ## Read, and left as they are
 
@@ -104,4 +112,5 @@ Such an outage costs those 3 s more, and the rover starts again. If a member die
 
 1. Sweep on from seed 51,000,861.
 2. Members could tell each other the order of arrivals, which would close the case of two new disks.
-3. A short input log (`core/short_input_log_*`) and a start that is cut off (`views/cut_off_command_*`) are still tested only by scripts that race.
+3. Give the 3 s before a log is set aside a test that fails without them.
+4. A short input log (`core/short_input_log_*`) and a start that is cut off (`views/cut_off_command_*`) are still tested only by scripts that race.

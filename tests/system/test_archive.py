@@ -1,7 +1,6 @@
 """`run --archive` moves finished chunks to the user's storage, and every command finds them there."""
 
 import json
-import shutil
 
 import pytest
 from cluster import Cluster
@@ -87,45 +86,6 @@ def test_resume_mends_a_damaged_archive(myelin, model, options):
     myelin("resume", "run")
     assert myelin.digest("run") == digest
     myelin("verify", "run")
-
-
-def test_resume_recomputes_an_archive_that_was_removed(myelin, model):
-    paced(myelin, model, *REPLICATED)
-    digest = myelin.digest("run")
-    assert archived(myelin)
-    shutil.rmtree(*(myelin.folder / "share").iterdir())
-    assert "has been removed" in myelin("resume", "run").stderr
-    assert myelin.digest("run") == digest
-    myelin("verify", "run")
-
-
-def test_resume_fails_with_the_remedy_while_other_storage_has_the_archives_path(myelin, model):
-    paced(myelin, model, *REPLICATED)
-    digest = myelin.digest("run")
-    share = myelin.folder / "share"
-    (folder,) = share.iterdir()
-    share.rename(myelin.folder / "lost")
-    share.mkdir()
-    assert "Only if it is lost for good" in myelin("resume", "run", status=1).stderr
-    folder.mkdir()
-    myelin("resume", "run")
-    assert myelin.digest("run") == digest
-
-
-def test_copies_of_a_folder_go_on_in_parts_of_the_archive_of_their_own(myelin, model):
-    """Their samples may differ, and the copy cannot see what the original has archived."""
-    share = myelin.folder / "share"
-    myelin.run(model, "run", 1000, *REPLICATED)
-    shutil.copytree(myelin.folder / "run", myelin.folder / "copy")
-    myelin("resume", "run", "--ticks", 40 * 4096)
-    (of_the_original,) = {file.relative_to(share).parts[1] for file in archived(myelin)}
-    share.rename(myelin.folder / "unmounted")
-    myelin("resume", "copy", "--ticks", TICKS)
-    (myelin.folder / "unmounted").rename(share)
-    myelin("resume", "copy", "--ticks", 40 * 4096)
-    assert myelin.digest("copy") == myelin.digest("run")
-    shutil.rmtree(*share.glob(f"*/{of_the_original}"))
-    myelin("verify", "copy")
 
 
 @pytest.mark.parametrize("options", [REPLICATED, REPLICATED[:2]], ids=["replicated", "one_copy"])

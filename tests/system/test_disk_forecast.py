@@ -29,7 +29,6 @@ def test_check_predicts_the_size_of_the_record(myelin):
     assert disks["first_full"] is None
 
 
-@pytest.mark.race
 def test_check_names_the_first_full_disk_of_a_cluster(myelin):
     Cluster(myelin).start()
     arguments = ("check", myelin.write(SOURCES), "--cluster", "cluster.toml")
@@ -37,7 +36,6 @@ def test_check_names_the_first_full_disk_of_a_cluster(myelin):
     assert " is full in " in myelin(*arguments).stdout
 
 
-@pytest.mark.race
 def test_a_run_that_cannot_fit_says_so_and_starts(myelin):
     command = myelin.start("run", myelin.write(SOURCES), "--out", "run", "--ticks", NEVER, "--pace", "off")
     command.wait_for("That is before the run's end: make room")

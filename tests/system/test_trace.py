@@ -5,9 +5,8 @@ import json
 import pytest
 from test_overrun_causes import pinned, ring
 
-pytestmark = pytest.mark.race
 
-
+@pytest.mark.race  # it judges shares of measured times
 def test_a_loop_too_tight_for_its_network_shows_as_a_spell_of_waiting_for_frames(myelin, tmp_path):
     model = pinned("ping", 0) + pinned("pong", 1) + ring(["ping", "pong"], 2)
     myelin("run", myelin.write(model), "--out", "run", "--ticks", 320, "--copies", 1, "--link-delay", 30)
