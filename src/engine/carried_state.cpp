@@ -130,6 +130,7 @@ class DormantEngine final : public Engine {
   bool is_dormant() const { return counted_ < waking_; }
   // With the parent's spikes in place of the dormant ticks' none.
   const Intake& completed(const Intake& intake) {
+    // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): callers pass it on at once
     if (within_.tick() >= waking_ + longest_reach_) return intake;
     completed_ = intake;
     for (std::size_t link = 0; link < links_.size(); ++link) {

@@ -1,5 +1,6 @@
 """Resets, which cancel spikes on their way between nodes."""
 
+import built_package  # noqa: F401 - it lets Python find the next
 import myelin
 import pytest
 import witness
