@@ -10,6 +10,7 @@ import argparse
 import contextlib
 import json
 import shutil
+import statistics
 import subprocess
 import tempfile
 import time
@@ -17,6 +18,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 NODES = 4
+CHUNK_TICKS = 4096
 
 
 @contextlib.contextmanager
@@ -48,8 +50,12 @@ def measure(arguments: argparse.Namespace, folder: Path, disks: list[Path]) -> N
         time.sleep(0.05)
     print(output("verify", "run"), end="")
     print(json.dumps(json.loads(output("report", "run", "--json") or "{}").get("publish_lag_ms")))
-    archived = sum(file.stat().st_size for file in folder.glob("ARCHIVE/*/*/record/*/*/*"))
-    times = 2 * archived / (NODES * arguments.megabytes * 2**20)
+    # With --keep, the last chunks stand for the others.
+    chunks = [*folder.glob("ARCHIVE/*/*/record/*/*/*"), *folder.glob("n*/*/record/[0-9]*/*/*")]
+    modules = len({chunk.parents[1].name for chunk in chunks})
+    saved = json.loads(output("status", "run", "--json") or "{}").get("saved_ticks") or 0
+    written = statistics.fmean(chunk.stat().st_size for chunk in chunks) * modules * (saved // CHUNK_TICKS)
+    times = 2 * written / (NODES * arguments.megabytes * 2**20)
     print(f"exit status {run.returncode}; {times:.1f} times the disks; the fullest was at {fullest:.0%}")
 
 

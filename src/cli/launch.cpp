@@ -67,6 +67,9 @@ RunOptions run_options(const Model& model, const LaunchOptions& options, bool re
                      " have no delay, which only --pace lockstep allows");
   }
   if (options.rover) {
+    if (run.keep > 0 && !run.paced)
+      throw InputError(
+          "--keep needs a paced rover: an unpaced one drives again from the first tick when it restarts");
     for (const std::optional<std::uint32_t> sensor :
          {std::optional(rover_sensor(model)), rover_bumper(model)}) {
       if (sensor && !run.paced) run.sensor_modes[*sensor] = SensorMode::kLockstep;
