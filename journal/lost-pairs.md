@@ -55,7 +55,7 @@ A large run gives a tenth of its nodes 3 s to answer. So both may be near 5 s.
 
 ## Next
 
-1. Measure those three. A fork should also take its parent's `--keep` by default and hand it to its scratch run, and Python's `RunOptions` lacks `keep`.
+1. Measure those three. A fork should also take its parent's `--keep` by default and hand it to its scratch run.
 2. Forks that share their parent's chunks were not begun. A chunk's salt has the run's id, the fork reads and rewrites the whole input log twice, and its homes need not be the nodes that have the chunks.
 3. A paced run's reserve that is over 256 ticks behind, as after a burst, cannot go on. The refiller could give it the rest from the senders' record, and so also replace the command when all three are lost.
 4. The pause is mostly the recomputing of up to 4,096 ticks from the reserve's checkpoint. More checkpoints would shorten it, for a third more traffic each.

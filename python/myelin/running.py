@@ -65,6 +65,7 @@ class RunOptions(LaunchOptions, total=False):
     no_default_snapshots: bool
     archive: FilePath
     archive_replicated: bool
+    keep: float
 
 
 class ForkOptions(RunOptions, total=False):
