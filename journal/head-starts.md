@@ -56,6 +56,10 @@ Only the first four were built. The others' figures are counts.
 A run had only 9 to 14 moves, and many went to a node that had the module's tail already. No tick was late on either side. The slowest move took 1,183 ms before, and 504 now.
 A tick was readable at p99 after 41 to 46 ms before, and 59 to 64 now, probably since a disk that only stores is needed while a head start lasts.
 
+On 36 ordinary machines the first three changes ran only on sets that could not keep pace, and were up to 2.2 s behind. Building took 180 ms there and the states 358, at the median of 19 moves.
+One or two copies were mostly taken over after 0.15 to 0.8 s, but three after 0.9 to 3.2 s, and 6 of 27 moves were called off. So where a run has no time to spare, catching up is the limit, and no longer the wire.
+A guest then had to be no later than a node that also ran flat out. It may now trail by half a block, which has not been measured. Nor have the earlier checkpoint and the rarer syncs, but for a count of syncs in the simulation.
+
 ## What the bytes are
 
 All 36 machines together sent 234 MB/s in that third run, and 205 in a run with `--stay`. The shares are counted from the runs' spikes, packets and placements, and frames are what is left.
@@ -80,6 +84,7 @@ Such blocks now wait for the node's next write, or for 48 ms. If the saved mark 
 
 ## What is open
 
-1. Building is the next limit where cores are slow. It is mostly `subrows` and `deal_out`, and takes all of a node's cores while the states come.
+1. No move has been timed at full size in a run that keeps pace. That comes first: `benchmarks/move_phases.py` on the nodes' logs, and readers' lag at p99.9, which head starts and rarer syncs both raise. Building is the next limit where cores are slow. It is mostly `subrows` and `deal_out`, and takes all of a node's cores while the states come.
 2. A module that learns has no cheap move and no third disk. Its state is hundreds of MB, and its pages are made faster than they trickle. One with synapse lists gets a head start, but first copies and builds its lists.
 3. A keeper that stores could take its blocks from the other keeper while both copies are away. That would take 20 MB/s off the machines that compute.
+4. `--mode late --seed 0` failed once on the way, with a module log that a guest kept after the run's end, and passes since other changes shifted it. The guest had been 16,000 ticks ahead of the saved mark, which `Audit::check_pruned` allows for only while a node is a holder.
