@@ -41,6 +41,7 @@ with the refill's code. The C++ client has no engine, and gets an error.
 - A header with new fields was landed after a check of one file, and broke a structured binding elsewhere.
 - My first tests lost the pair of an unpaced run within 0.3 s of its start, before the leader's first review has named any reserve. That gap is still there.
 - An unpaced rover drives again from the first tick after a resume, and met the dropped actuator values. That pair of options is now refused.
+- The repair at a local run's end writes each whole chunk that a module log still has, so one that was just dropped may return. That costs only room, and is not mended.
 - A test that meant to slow the refill down set a speed which only the main simulation heeds. It now asserts that the reader waited for over 40 s.
 
 ## Measured
