@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <latch>
 #include <thread>
+#include <utility>
 
 namespace myelin {
 namespace {
@@ -72,6 +74,75 @@ TEST(Crew, DoesEachIndexOnceWhileHelpersComeAndGo) {
     crew.for_each(calls.size(), [&](std::size_t index) { ++calls.at(index); });
     ASSERT_EQ(calls, std::vector(calls.size(), 1));
   }
+}
+
+// The counts are plain, so the thread sanitizer sees if two calls for an index overlap.
+TEST(Crew, EndsTheWorkAheadBeforeItsIndexIsTakenAgain) {
+  ImpatientHost host;
+  Crew crew(host, 4);
+  const std::array helpers = {keep_helping(crew, 0), keep_helping(crew, 1), keep_helping(crew, 2)};
+  for (std::size_t tick = 0; tick < 300; ++tick) {
+    crew.begin(2 + tick / 20 % 3);
+    std::vector<int> calls(2 + tick / 10 * 7 % 70);
+    std::vector<int> ahead_after(calls.size());
+    std::vector<std::atomic<bool>> is_busy(calls.size());
+    const auto alone = [&](std::size_t index, const auto& work) {
+      EXPECT_FALSE(is_busy.at(index).exchange(true, std::memory_order_relaxed));
+      work();
+      is_busy[index].store(false, std::memory_order_relaxed);
+    };
+    const Crew::Body body = [&](std::size_t index) { alone(index, [&] { ++calls[index]; }); };
+    const Crew::Body ahead = [&](std::size_t index) {
+      alone(index, [&] {
+        if (tick % 10 == 0) std::this_thread::yield();
+        EXPECT_LT(std::exchange(ahead_after[index], calls[index]), calls[index]);
+      });
+    };
+    for (int round = 0; round < 10; ++round) {
+      crew.repeat(calls.size(), body, &ahead);
+      if (round == 5) crew.for_each(3, [](std::size_t /*index*/) {});
+    }
+    crew.settle();
+    crew.end();
+    ASSERT_EQ(calls, std::vector(calls.size(), 10));
+    ASSERT_TRUE(std::ranges::none_of(is_busy, [](const auto& busy) { return busy.load(); }));
+  }
+}
+
+TEST(Crew, GoesOnBesideAHelperThatWorksAheadAndTakesOverIfItThenLeaves) {
+  ImpatientHost host;
+  Crew crew(host, 2);
+  crew.begin(2);
+  std::atomic<bool> leaves = false;
+  const std::jthread helper([&] {
+    while (!leaves) crew.help(1, [&] { return leaves.load(); });
+  });
+  std::latch both(2);
+  std::latch next_has_begun(1);
+  std::atomic<int> helpers_index = -1;
+  const Crew::Body ahead = [&](std::size_t /*index*/) {
+    if (std::this_thread::get_id() != helper.get_id()) return;
+    next_has_begun.wait();
+    leaves = true;
+  };
+  crew.repeat(
+      2,
+      [&](std::size_t index) {
+        if (std::this_thread::get_id() == helper.get_id()) helpers_index = static_cast<int>(index);
+        both.arrive_and_wait();
+      },
+      &ahead);
+  ASSERT_EQ(helpers_index, 1);
+  std::array<bool, 2> came_after{};
+  crew.repeat(
+      2,
+      [&](std::size_t index) {
+        came_after.at(index) = leaves;
+        if (index == 0) next_has_begun.count_down();
+      },
+      nullptr);
+  crew.settle();
+  EXPECT_EQ(came_after, (std::array{false, true}));
 }
 
 TEST(Crew, HandsAHelpersFailureToTheLeader) {
