@@ -6,6 +6,7 @@
 #include <chrono>
 
 #include "base/hash.h"
+#include "bench_crew.h"
 #include "engine/lockstep.h"
 #include "model/load.h"
 #include "platform/posix/compute_pool.h"
@@ -39,14 +40,33 @@ double time_of(const Work& work) {
   return (seconds() - begun) * 1000;
 }
 
-void measure(const Options& options, Parallel& pool) {
+// The pool builds, since a crew's helpers would spin meanwhile.
+struct PoolOrCrew final : Parallel {
+  explicit PoolOrCrew(unsigned threads) : pool(threads) {}
+  Parallel& present() { return crew ? crew->parallel() : pool; }
+  void for_each(std::size_t count, const Crew::Body& body) override { present().for_each(count, body); }
+  void repeat(std::size_t count, const Crew::Body& body, const Crew::Body* ahead) override {
+    present().repeat(count, body, ahead);
+  }
+  void settle() override { present().settle(); }
+  unsigned width() const override { return pool.width(); }
+
+  posix::ComputePool pool;
+  std::optional<BenchCrew> crew;
+};
+
+void measure(const Options& options) {
+  PoolOrCrew pool(options.threads);
   const Model model = load_model(options.model);
+  Parallel& threads = pool;
   Serial serial;
   // Threads share out the modules if there are several, and otherwise split the one.
   const bool split = model.modules.size() == 1;
   const double begun = seconds();
-  Lockstep run(model, {.threads = split ? options.threads : 1}, split ? serial : pool, split ? pool : serial);
+  Lockstep run(model, {.threads = split ? options.threads : 1}, split ? serial : threads,
+               split ? threads : serial);
   const double start_up = seconds() - begun;
+  if (split) pool.crew.emplace(options.threads);
 
   for (Tick tick = 0; tick < options.warm_up; ++tick) run.step();
   double spikes = 0;
@@ -87,6 +107,5 @@ int main(int argc, char** argv) {
   app.add_option("--warm-up", options.warm_up, "Ticks that are not timed");
   app.add_option("--ticks", options.ticks)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
-  posix::ComputePool pool(options.threads);
-  measure(options, pool);
+  measure(options);
 }
