@@ -150,6 +150,22 @@ TEST(Distributions, OfWeightsAreAsDeclared) {
   }
 }
 
+// With a deviation that is too small for coarse weights, these come from the same words as their targets.
+TEST(Distributions, OfFineNormalWeightsAreAsDeclaredWithRedrawnTargets) {
+  const auto below = [](double x) { return normal_below((x + 5) / 0.02); };
+  std::vector<float> weights;
+  Correlation with_target;
+  for (const Synapse& synapse : network("{fixed_outdegree = 1000}", "{normal = [-5, 0.02]}")) {
+    weights.push_back(synapse.weight);
+    with_target.add(synapse.weight + 5, synapse.target);
+  }
+  EXPECT_LT(distance(weights, below), 2.5);
+  EXPECT_LT(with_target.deviations(), kDeviations);
+  const double tails =
+      std::ranges::count_if(weights, [&](float w) { return std::abs(below(w) - 0.5) > 0.4999; });
+  EXPECT_NEAR(tails, 800, kDeviations * std::sqrt(800));
+}
+
 TEST(Distributions, OfParametersAndInitialValuesAreAsDeclaredAndIndependent) {
   for (const auto& [text, below] : distributions()) {
     const std::string params = "tau_m = 1e12, v_rest = 0, v_thresh = 1e9, i_offset = " + text;
