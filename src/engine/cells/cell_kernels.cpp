@@ -118,34 +118,56 @@ struct Adjacent {
   HWY_INLINE Floats operator()(const Column& column) const { return hn::Load(kFloat, column.at(slot)); }
 };
 
-// Adds a LastInput, if it `kTakes` one.
-template <bool kTakes>
+enum class Takes : std::uint8_t { kNothing, kShortSums, kWideSums };
+
+// Adds a LastInput.
+template <Takes kTakes>
 class Taker {
  public:
   HWY_INLINE Taker(const LastInput* last, NeuronRange slots) {
-    if constexpr (!kTakes) return;
+    if constexpr (kTakes == Takes::kNothing) return;
     alignas(64) static constexpr std::array<std::uint16_t, kWidestBand + 2 * kLanes> kZeros{};
-    const Addend nothing{kZeros.data(), slots.first / kLanes * kLanes};
+    const std::uint32_t origin = round_down(slots.first, kLanes);
     for (std::size_t index = 0; const Addend* each : {&last->sums[0], &last->sums[1], &last->noise}) {
-      const Addend& addend = each->counts != nullptr ? *each : nothing;
+      const Addend addend = each->counts != nullptr ? *each : Addend{kZeros.data(), origin};
       counts_[index] = addend.counts - addend.origin;
+      units_[index++] = splat(addend.unit);
+    }
+    if constexpr (kTakes != Takes::kWideSums) return;
+    for (std::size_t index = 0; const WideAddend& each : last->wide_sums) {
+      const WideAddend addend = each.sums != nullptr ? each : WideAddend{zero_sums(), origin};
+      sums_[index] = addend.sums - addend.origin;
       units_[index++] = splat(addend.unit);
     }
   }
 
-  HWY_INLINE void add_to(auto& neurons, std::size_t slot) const {
-    if constexpr (!kTakes) return;
-    neurons.excitation = neurons.excitation + input(0, slot) + input(2, slot);
-    neurons.inhibition = neurons.inhibition + input(1, slot);
+  template <class Lanes>
+  HWY_INLINE void add_to(auto& neurons, std::size_t slot, const Lanes& lanes) const {
+    if constexpr (kTakes == Takes::kNothing) return;
+    neurons.excitation = neurons.excitation + sums(0, slot, lanes) + counts(2, slot);
+    neurons.inhibition = neurons.inhibition + sums(1, slot, lanes);
   }
 
  private:
-  HWY_INLINE Floats input(std::size_t index, std::size_t slot) const {
+  static std::uint32_t* zero_sums() {
+    thread_local Buffer<std::uint32_t> zeros(kWidestBand);
+    return zeros.data();
+  }
+
+  HWY_INLINE Floats counts(std::size_t index, std::size_t slot) const {
     const hn::Rebind<std::uint16_t, decltype(kWord)> narrow;
     return as_floats(hn::PromoteTo(kWord, hn::Load(narrow, counts_[index] + slot))) * units_[index];
   }
+  template <class Lanes>
+  HWY_INLINE Floats sums(std::size_t index, std::size_t slot, const Lanes& lanes) const {
+    if constexpr (kTakes == Takes::kShortSums) return counts(index, slot);
+    const Floats input = as_floats(hn::Load(kWord, sums_[index] + slot)) * units_[index];
+    lanes.store(splat(0), reinterpret_cast<float*>(sums_[index] + slot));
+    return input;
+  }
 
   const std::uint16_t* counts_[3];
+  std::uint32_t* sums_[2];
   Floats units_[3];
 };
 
@@ -213,7 +235,7 @@ HWY_NOINLINE NeuronId* take_substeps(const CellGroup& group, Column currents, Ce
 }
 
 // Advances the calm neurons, and lists the slots of the others.
-template <class Equations, bool kKeeps, bool kVaries, bool kTakes>
+template <class Equations, bool kKeeps, bool kVaries, Takes kTakes>
 HWY_NOINLINE std::uint32_t* advance_calm(const CellGroup& group, NeuronRange slots, Column currents,
                                          CellState& state, std::uint32_t* list, const LastInput* last) {
   Taker<kTakes> taker(last, slots);
@@ -228,11 +250,11 @@ HWY_NOINLINE std::uint32_t* advance_calm(const CellGroup& group, NeuronRange slo
     Drift* drift = drifts;
     const auto begin_step = [&](std::size_t slot, const auto& lanes) MYELIN_INLINE {
       Neurons<kKeeps> n = cells.load(Adjacent{slot});
-      taker.add_to(n, slot);
-      if constexpr (kTakes) cells.store_inputs(n, slot, lanes);
+      taker.add_to(n, slot, lanes);
+      if constexpr (kTakes != Takes::kNothing) cells.store_inputs(n, slot, lanes);
       find_drift<Equations>(n, cells.terms(Adjacent{slot}), *drift++);
     };
-    if constexpr (kTakes) {
+    if constexpr (kTakes != Takes::kNothing) {
       for_each_vector(tile, begin_step);
     } else {
       for (std::size_t slot = begin; slot < tile.last; slot += kWidth) begin_step(slot, Whole{});
@@ -252,7 +274,7 @@ HWY_NOINLINE std::uint32_t* advance_calm(const CellGroup& group, NeuronRange slo
   return restless.list(0, list);
 }
 
-template <class Equations, bool kKeeps, bool kVaries, bool kTakes>
+template <class Equations, bool kKeeps, bool kVaries, Takes kTakes>
 HWY_NOINLINE NeuronId* advance_range(const CellGroup& group, NeuronRange slots, Column currents,
                                      CellState& state, NeuronId* fired, const LastInput* last) {
   if constexpr (Equations::kSubsteps > 0) {
@@ -269,7 +291,7 @@ HWY_NOINLINE NeuronId* advance_range(const CellGroup& group, NeuronRange slots, 
     for_each_vector_by_lines(slots, [&](std::size_t slot, const auto& lanes) MYELIN_INLINE {
       Neurons<kKeeps> n = cells.load(Adjacent{slot});
       if (lanes.kPrefetches) cells.prefetch_ahead(slot);
-      taker.add_to(n, slot);
+      taker.add_to(n, slot, lanes);
       const Mask spikes = lanes.within(Equations::finish(n, cells.terms(Adjacent{slot})));
       cells.store(n, slot, lanes);
       if constexpr (kSeldom) {
@@ -282,14 +304,14 @@ HWY_NOINLINE NeuronId* advance_range(const CellGroup& group, NeuronRange slots, 
   }
 }
 
-template <class Equations, bool kKeeps, bool kTakes>
+template <class Equations, bool kKeeps, Takes kTakes>
 constexpr std::array kAdvance = {advance_range<Equations, kKeeps, false, kTakes>,
                                  advance_range<Equations, kKeeps, true, kTakes>};
 
-using Kernels = std::remove_const_t<decltype(kAdvance<Izhikevich, false, false>)>;
+using Kernels = std::remove_const_t<decltype(kAdvance<Izhikevich, false, Takes::kNothing>)>;
 
 // In the order of Cell. Spike sources have none.
-template <bool kFine, bool kKeeps, bool kTakes = false>
+template <bool kFine, bool kKeeps, Takes kTakes = Takes::kNothing>
 constexpr std::array kByCell = {kAdvance<CurrentBased<Exponential, kFine>, kKeeps, kTakes>,
                                 kAdvance<CurrDelta<kFine>, kKeeps, kTakes>,
                                 kAdvance<ConductanceBased<Exponential>, kKeeps, kTakes>,
@@ -302,8 +324,12 @@ constexpr std::array kByCell = {kAdvance<CurrentBased<Exponential, kFine>, kKeep
 
 NeuronId* advance(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
                   NeuronId* fired, const LastInput* last) {
-  const auto& whole = last != nullptr ? kByCell<false, false, true> : kByCell<false, false>;
-  const auto& fine = group.keeps_remainders ? kByCell<true, true> : kByCell<true, false>;
+  const auto& whole = last == nullptr         ? kByCell<false, false>
+                      : last->has_wide_sums() ? kByCell<false, false, Takes::kWideSums>
+                                              : kByCell<false, false, Takes::kShortSums>;
+  const auto& fine = !group.keeps_remainders ? kByCell<true, false>
+                     : last == nullptr       ? kByCell<true, true>
+                                             : kByCell<true, true, Takes::kWideSums>;
   const Kernels& kernels = (group.has_fine_steps() ? fine : whole)[static_cast<std::size_t>(group.cell)];
   return kernels[group.varies ? 1 : 0](group, slots, currents, state, fired, last);
 }
@@ -324,9 +350,14 @@ namespace myelin::engine {
 HWY_EXPORT(advance);
 HWY_EXPORT(add);
 
+bool can_take(const CellGroup& group, const LastInput& last) {
+  if (group.own || (last.has_short_sums() && last.has_wide_sums())) return false;
+  return !group.has_fine_steps() || (group.keeps_remainders && !last.has_short_sums());
+}
+
 NeuronId* advance_cells(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
                         NeuronId* fired, const LastInput* last) {
-  MYELIN_CHECK(last == nullptr || !group.has_fine_steps());
+  MYELIN_CHECK(last == nullptr || can_take(group, *last));
   return HWY_DYNAMIC_DISPATCH(advance)(group, slots, currents, state, fired, last);
 }
 

@@ -5,9 +5,11 @@
 
 namespace myelin::engine {
 
+// Whether its cells can add that input as they advance.
+bool can_take(const CellGroup& group, const LastInput& last);
+
 // Advances some slots of one population by a step. Appends the neurons that fire to `fired`, which has room
 // for 16 more than can, and returns its new end.
-// `last` is not for fine steps.
 NeuronId* advance_cells(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
                         NeuronId* fired, const LastInput* last = nullptr);
 

@@ -35,11 +35,30 @@ BandInput::Channel& BandInput::channel_for(const Inflow& inflow) {
 WaitingSynapses& BandInput::waiting_for(const Inflow& inflow) {
   const Bundle& bundle = *inflow.bundle;
   Channel& channel = channel_for(inflow);
+  // A tile that lasts long keeps all later ones in their ring, where every step looks at them.
+  constexpr std::uint32_t kFewDelays = 96;
+  const auto lifetime = static_cast<int>(std::bit_width(bundle.rows_per_source / kFewDelays) + 1) / 2;
   for (WaitingSynapses* waiting : channel.waiting) {
-    if (waiting->bundle->weights == bundle.weights) return *waiting;
+    if (waiting->bundle->weights == bundle.weights && waiting->lifetime == lifetime) return *waiting;
   }
   const int shift = bundle.weights.exponent - channel.first->bundle->weights.exponent;
-  return *channel.waiting.emplace_back(&waiting_.emplace_back(&bundle, strip_of(bundle), shift));
+  return *channel.waiting.emplace_back(&waiting_.emplace_back(&bundle, strip_of(bundle), shift, lifetime));
+}
+
+bool BandInput::comes_last(const Channel& channel) const {
+  if (overlap(channel.slots, own_).size() != channel.slots.size() ||
+      lags_.has_lag(channel.slots, 1 - channel.first->lag))
+    return false;
+  NeuronRange reached;
+  for (std::size_t index = layout_.population_at(channel.slots.first); reached.last < channel.slots.last;
+       ++index) {
+    if (layout_.module().populations[index].own) return false;
+    reached = hull(reached, layout_.slots_of_population(index));
+  }
+  return std::none_of(&channel + 1, channels_.data() + channels_.size(), [&](const Channel& later) {
+    return later.first->bundle->weights.inhibitory == channel.first->bundle->weights.inhibitory &&
+           !is_empty(overlap(later.slots, reached));
+  });
 }
 
 void BandInput::plan_channels() {
@@ -73,6 +92,7 @@ void BandInput::plan_channels() {
       feeds_.push_back({history, bundle.min_delay + inflow.lag, strip});
   }
   std::ranges::stable_sort(feeds_, {}, [](const Feed& feed) { return feed.strip.waiting; });
+  for (Channel& channel : channels_) channel.comes_last = comes_last(channel);
 }
 
 // Each of these would otherwise be a miss that waits for the one before.
@@ -120,7 +140,9 @@ void BandInput::admit(Step first, std::uint32_t steps, Step ago) {
     all_spikes += spikes.size();
     for (const NeuronId neuron : spikes) burst.add(strip->entries_of(neuron), bytes);
   }
-  for (const WaitingSynapses& waiting : waiting_) waiting.subrows.prefetch_sizes(first, steps, burst);
+  for (const WaitingSynapses& waiting : waiting_) {
+    if (leaves_cache_) waiting.subrows.prefetch_sizes(first, steps, burst);
+  }
   burst.fetch();
   for (const WaitingSynapses& waiting : waiting_) {
     if (all_spikes < kSpikesWorthPrefetching) break;
@@ -134,46 +156,99 @@ void BandInput::admit(Step first, std::uint32_t steps, Step ago) {
   }
 }
 
-std::uint64_t BandInput::deliver(Step step, SumSpace& space, Upcoming& upcoming, CellState& state) {
+void BandInput::fold(const Channel& channel, const PartialSums& sums, float unit, SumSpace& space,
+                     CellState& state) const {
+  const Bundle& bundle = *channel.first->bundle;
+  const auto carries = bundle.gain ? SumSpace::Carries::kCounted : SumSpace::Carries::kOneByOne;
+  const std::array parts = {&sums};
+  for (const LagRun& run : lags_.lag_runs()) {
+    const NeuronRange reached = overlap(overlap(channel.slots, own_), run.slots);
+    if (run.lag != channel.first->lag || is_empty(reached)) continue;
+    state.for_each_inlet(bundle.receptors, bundle.weights.inhibitory, reached,
+                         [&](NeuronRange some, std::span<const Inlet> inlets) {
+                           space.fold(parts, some, unit, inlets, carries);
+                         });
+  }
+}
+
+std::uint64_t BandInput::sum(const Channel& channel, Step step, const StripSums& to) {
   std::uint64_t events = 0;
-  for (const auto& [first, slots, counted, all_waiting] : channels_) {
-    PartialSums* sums = nullptr;
-    for (WaitingSynapses* waiting : all_waiting) {
-      if (!waiting->has(step)) continue;
-      if (sums == nullptr) {
-        // Always the same size, and so the same memory.
-        const std::uint32_t origin = round_down(slots.first, kLanes);
-        sums = &space.open(0, {origin, origin + kWidestBand});
-      }
-      const std::uint64_t summed = sum_buckets(
-          *waiting, step,
-          {sums->sums + (slots.first - sums->origin), slots.first, sums->carries, upcoming, slots});
-      events += counted ? summed : 0;
-      if (summed > 0) sums->touched = slots;
-    }
-    if (sums == nullptr) continue;
-    if (is_empty(sums->touched)) {
-      space.drop(*sums);
-      continue;
-    }
-    const Bundle& bundle = *first->bundle;
+  for (WaitingSynapses* waiting : channel.waiting)
+    events += waiting->has(step) ? sum_buckets(*waiting, step, to) : 0;
+  return events;
+}
+
+BandSums& BandInput::sums_for(BandSums& scratch) {
+  if (events_ahead_) return sums_ahead_;
+  scratch.begin(own_);
+  return scratch;
+}
+
+void BandInput::sum_ahead() {
+  if (events_ahead_) return;
+  sums_ahead_.begin(own_);
+  Upcoming nothing(nullptr, 0, 0, 0);
+  std::uint64_t events = 0;
+  for (const Channel& channel : channels_) {
+    if (!channel.comes_last) continue;
+    const bool inhibitory = channel.first->bundle->weights.inhibitory;
+    const std::uint64_t summed = sum(channel, next_step_,
+                                     {sums_ahead_.sums_of(channel.slots, inhibitory), channel.slots.first,
+                                      sums_ahead_.carries(inhibitory), nothing, channel.slots});
+    events += channel.counted ? summed : 0;
+  }
+  events_ahead_ = events;
+}
+
+std::uint64_t BandInput::deliver(Step step, SumSpace& space, Upcoming& upcoming, CellState& state,
+                                 BandSums* left) {
+  const bool has_begun = events_ahead_.has_value();
+  MYELIN_CHECK(!has_begun || (step == next_step_ && left == &sums_ahead_));
+  std::uint64_t events = std::exchange(events_ahead_, {}).value_or(0);
+  next_step_ = step + 1;
+  for (const Channel& channel : channels_) {
+    const auto is_due = [&](const WaitingSynapses* waiting) { return waiting->has(step); };
+    const bool is_left = left != nullptr && channel.comes_last;
+    if (!(is_left && has_begun) && std::ranges::none_of(channel.waiting, is_due)) continue;
+    const NeuronRange slots = channel.slots;
+    const Bundle& bundle = *channel.first->bundle;
+    const bool inhibitory = bundle.weights.inhibitory;
     auto unit = std::bit_cast<float>((bundle.weights.exponent + 127) << 23);
-    if (bundle.gain) unit = static_cast<float>(unit * bundle.gain->at(step - first->lag));
-    const auto carries = bundle.gain ? SumSpace::Carries::kCounted : SumSpace::Carries::kOneByOne;
-    for (const LagRun& run : lags_.lag_runs()) {
-      const NeuronRange reached = overlap(overlap(slots, own_), run.slots);
-      if (run.lag != first->lag || is_empty(reached)) continue;
-      state.for_each_inlet(bundle.receptors, bundle.weights.inhibitory, reached,
-                           [&](NeuronRange some, std::span<const Inlet> inlets) {
-                             space.fold({&sums, 1}, some, unit, inlets, carries);
-                           });
+    if (bundle.gain) unit = static_cast<float>(unit * bundle.gain->at(step - channel.first->lag));
+    const std::uint32_t origin = round_down(slots.first, kLanes);
+    std::uint64_t summed = 0;
+    if (is_left) {
+      const StripSums to{left->sums_of(slots, inhibitory), slots.first, left->carries(inhibitory), upcoming,
+                         slots};
+      summed = sum(channel, step, to);
+      if (!to.carries.empty()) {
+        // As another thread's, which are only read.
+        const PartialSums sums{.origin = origin,
+                               .sums = to.sums - (slots.first - origin),
+                               .touched = slots,
+                               .carries = to.carries};
+        fold(channel, sums, unit, space, state);
+        std::fill_n(to.sums, slots.size(), 0);
+      } else if (summed > 0 || has_begun) {
+        left->leave(slots, inhibitory, unit);
+      }
+    } else {
+      // Always the same size, and so the same memory.
+      PartialSums& sums = space.open(0, {origin, origin + kWidestBand});
+      summed = sum(channel, step,
+                   {sums.sums + (slots.first - origin), slots.first, sums.carries, upcoming, slots});
+      if (summed > 0) sums.touched = slots;
+      summed > 0 ? fold(channel, sums, unit, space, state) : space.drop(sums);
     }
+    events += channel.counted ? summed : 0;
   }
   return events;
 }
 
 void BandInput::restore(Step step) {
   plan_channels();
+  next_step_ = step;
+  events_ahead_.reset();
   Step longest = 0;
   for (const Inflow& inflow : inflows_) longest = std::max<Step>(longest, inflow.bundle->delays());
   for (Step past = std::max<Step>(step - longest + 1, 0); past < step; ++past) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "engine/cells/cells.h"
+#include "engine/delivery/band_sums.h"
 #include "engine/delivery/bucket_kernels.h"
 #include "engine/delivery/input_channels.h"
 #include "engine/delivery/partial_sums.h"
@@ -13,7 +14,8 @@ class alignas(kCacheLine) BandInput {
  public:
   // `lags` tells when the layout's cells add their input.
   BandInput(const SlotLayout& layout, const InputChannels& lags, std::uint32_t band)
-      : lags_(lags),
+      : layout_(layout),
+        lags_(lags),
         band_(band),
         own_(layout.own_among(layout.slots_of_bands(band, band + 1))),
         steps_(layout.module().steps),
@@ -27,8 +29,13 @@ class alignas(kCacheLine) BandInput {
   // Takes in the spikes whose least delay ends in these steps, which are at most a tick's. If those were
   // some steps `ago`, it leaves out the bundles whose delays have all ended since.
   void admit(Step first, std::uint32_t steps, Step ago = 0);
-  // Then this for each of them. Returns the events that it summed.
-  std::uint64_t deliver(Step step, SumSpace& space, Upcoming& upcoming, CellState& state);
+  // Then this for each of them. Returns the events that it summed. If the cells get nothing else but noise,
+  // their last sums can be left to them in what sums_for() gives.
+  std::uint64_t deliver(Step step, SumSpace& space, Upcoming& upcoming, CellState& state,
+                        BandSums* left = nullptr);
+  BandSums& sums_for(BandSums& scratch);
+  // Begins on those for the next step, before its spikes are known. Few of a step's synapses are of these.
+  void sum_ahead();
 
   // Fills the buckets as they were at the start of `step`, once the histories are.
   void restore(Step step);
@@ -48,6 +55,7 @@ class alignas(kCacheLine) BandInput {
     NeuronRange slots;
     bool counted;  // its events: by the part that has the first target, for that one's lag
     std::vector<WaitingSynapses*> waiting;
+    bool comes_last = false;  // of its sign, in populations that can add it themselves
   };
   struct Feed {
     const History* history;
@@ -57,9 +65,14 @@ class alignas(kCacheLine) BandInput {
 
   std::uint32_t strip_of(const Bundle& bundle) const { return band_ - bundle.first_strip; }
   void prefetch_index() const;
+  static std::uint64_t sum(const Channel& channel, Step step, const StripSums& to);
   Channel& channel_for(const Inflow& inflow);
   WaitingSynapses& waiting_for(const Inflow& inflow);
+  bool comes_last(const Channel& channel) const;
+  void fold(const Channel& channel, const PartialSums& sums, float unit, SumSpace& space,
+            CellState& state) const;
 
+  const SlotLayout& layout_;
   const InputChannels& lags_;
   std::uint32_t band_;
   NeuronRange own_;
@@ -69,6 +82,9 @@ class alignas(kCacheLine) BandInput {
   std::vector<Channel> channels_;
   std::deque<WaitingSynapses> waiting_;
   std::vector<Feed> feeds_;
+  Step next_step_ = 0;
+  std::optional<std::uint64_t> events_ahead_;  // if it has begun on that one,
+  BandSums sums_ahead_;                        // in these
 };
 
 }  // namespace myelin::engine

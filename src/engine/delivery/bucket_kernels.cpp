@@ -28,57 +28,95 @@ void put_subrows(const Arrival& arrival, WaitingSubrows::Writer& writer) {
   }
 }
 
-HWY_NOINLINE void put_words(const BandedStrip& strip, std::span<const NeuronId> spikes, std::uint32_t due) {
-  constexpr std::uint32_t kAtOnce = 1024;
-  WaitingSynapses& waiting = *strip.waiting;
-  alignas(64) std::uint32_t words[kAtOnce + kPiece + kLanes];
-  alignas(64) std::uint32_t waits[kAtOnce + kPiece + kLanes];
-  std::uint32_t filled = 0;
-  const auto flush = [&]() MYELIN_INLINE {
-    // As in Decoder::wait(), a delay comes from what the choice of a target leaves over.
-    const std::uint32_t width = strip.width;
-    const std::uint32_t count = strip.waits;
-    Buckets<std::uint32_t>::Writer buckets(waiting.words);
-    if (strip.delays.is_uniform()) {
-#pragma GCC unroll 4
-      for (const std::uint32_t word : std::span(words, filled)) {
-        std::uint32_t rest = word * width;
-        buckets.push(due + choose(rest, count), word);
-      }
-    } else {
-      strip.delays.draw_all({words, filled}, width, waits);
-#pragma GCC unroll 4
-      for (std::uint32_t at = 0; at < filled; ++at) buckets.push(due + waits[at], words[at]);
+// Puts queued bundles' synapses in buckets. An arrival has few, so many take each long chain of operations
+// together.
+class WordQueuer {
+ public:
+  explicit WordQueuer(const BandedStrip& any) : buckets_(any.waiting->words), width_(any.width) {}
+
+  HWY_NOINLINE void add(const Arrival& arrival) {
+    const BandedStrip& strip = *arrival.strip;
+    const std::uint32_t mask = UINT32_MAX >> (32 - 8 * strip.table.entry_bytes);
+    const Generator generator(common_key(), strip.counter);
+    const Words due = hn::Set(kWord, static_cast<std::uint32_t>(arrival.due));
+    std::uint32_t filled = filled_;
+    for (const NeuronId neuron : arrival.spikes) {
+      const std::uint32_t source = neuron - strip.sources.first;
+      const std::uint32_t size = (strip.table.entries(source, 1) - strip.table.entries(source, 0)) & mask;
+      std::uint32_t done = 0;
+      do {
+        const std::uint32_t piece = std::min(size - done, kPiece);
+        const std::uint32_t written = std::max(piece, strip.usual_subrow);
+        generator.fill(done, source, words_ + filled, written);
+        for (std::uint32_t at = 0; at < written; at += kWidth) hn::StoreU(due, kWord, dues_ + filled + at);
+        if ((filled += piece) < kAtOnce) continue;
+        end_run(strip, std::exchange(filled, 0));
+        flush();
+      } while ((done += kPiece) < size);
     }
-    filled = 0;
-  };
-  const std::uint32_t mask = UINT32_MAX >> (32 - 8 * strip.table.entry_bytes);
-  const Generator generator(common_key(), strip.counter);
-  for (const NeuronId neuron : spikes) {
-    const std::uint32_t source = neuron - strip.sources.first;
-    const std::uint32_t size = (strip.table.entries(source, 1) - strip.table.entries(source, 0)) & mask;
-    std::uint32_t done = 0;
-    do {
-      const std::uint32_t piece = std::min(size - done, kPiece);
-      generator.fill(done, source, words + filled, std::max(piece, strip.usual_subrow));
-      if ((filled += piece) >= kAtOnce) flush();
-    } while ((done += kPiece) < size);
+    end_run(strip, filled);
   }
-  if (filled > 0) flush();
-}
+
+  HWY_NOINLINE void flush() {
+    alignas(64) std::uint32_t waits[kRoom];
+    std::uint32_t first = 0;
+    // As in Decoder::wait(), a delay comes from what the choice of a target leaves over.
+    for (const auto [strip, end] : std::span(runs_, std::exchange(run_count_, 0))) {
+      if (strip->delays.is_uniform()) {
+        for (const std::uint64_t count = strip->waits; first < end; ++first)
+          waits[first] = words_[first] * width_ * count >> 32U;
+      } else {
+        strip->delays.draw_all({words_ + first, end - first}, width_, waits + first);
+      }
+      first = end;
+    }
+    Buckets<std::uint32_t>::Writer buckets(buckets_);
+#pragma GCC unroll 4
+    for (std::uint32_t at = 0; at < first; ++at) buckets.push(dues_[at] + waits[at], words_[at]);
+    filled_ = 0;
+  }
+
+ private:
+  static constexpr std::uint32_t kAtOnce = 512;
+  static constexpr std::uint32_t kRoom = kAtOnce + kPiece + kLanes;
+
+  // Of words with the same delays.
+  struct Run {
+    const BandedStrip* strip;
+    std::uint32_t end;
+  };
+
+  HWY_INLINE void end_run(const BandedStrip& strip, std::uint32_t end) {
+    if (std::exchange(filled_, end) == end) return;
+    const BandedStrip* const last = run_count_ > 0 ? runs_[run_count_ - 1].strip : nullptr;
+    if (last == nullptr || last->waits != strip.waits || !last->delays.shares_table_with(strip.delays))
+      ++run_count_;
+    runs_[run_count_ - 1] = {&strip, end};
+  }
+
+  alignas(64) std::uint32_t words_[kRoom];
+  alignas(64) std::uint32_t dues_[kRoom];
+  Run runs_[kAtOnce];
+  Buckets<std::uint32_t>& buckets_;
+  std::uint32_t width_;
+  std::uint32_t filled_ = 0;
+  std::uint32_t run_count_ = 0;
+};
 
 void put(std::span<const Arrival> arrivals, Step first) {
-  WaitingSubrows::Writer writer(arrivals.front().strip->waiting->subrows, first);
+  WaitingSubrows::Writer subrows(arrivals.front().strip->waiting->subrows, first);
+  WordQueuer words(*arrivals.front().strip);
   for (const Arrival& arrival : arrivals) {
     if (arrival.strip->waits > 1) {
-      put_words(*arrival.strip, arrival.spikes, arrival.due);
+      words.add(arrival);
     } else if (arrival.strip->table.entry_bytes == 1) {
-      put_subrows<std::uint8_t>(arrival, writer);
+      put_subrows<std::uint8_t>(arrival, subrows);
     } else {
-      put_subrows<std::uint16_t>(arrival, writer);
+      put_subrows<std::uint16_t>(arrival, subrows);
     }
   }
-  writer.flush();
+  subrows.flush();
+  words.flush();
 }
 
 // The subrows of some tiles that still have words to draw in a step. Each pass draws one vector for every one
@@ -118,6 +156,7 @@ class DueSubrows {
       std::memcpy(present_ + at, &present.raw, sizeof present.raw);
       end = keep_unfinished(entries - drawn, end);
     }
+    std::memset(present_ + count, 0, kAbreast * sizeof present_[0]);
     end_at(end);
     return count;
   }
@@ -127,10 +166,12 @@ class DueSubrows {
     const Generator generator(common_key(), base);
     const auto* counters = reinterpret_cast<const char*>(counters_);
     generator.unswitched([&]() MYELIN_INLINE {
-#pragma GCC unroll 4
-      for (const auto [size, offset] : std::span(present_ + some.first, some.size())) {
-        generator.fill_keyed(*reinterpret_cast<const Quad*>(counters + offset), words);
-        words += size;
+      for (const auto* next = present_ + some.first; next < present_ + some.last; next += kAbreast) {
+        generator.fill_keyed(
+            [&](std::uint32_t at) MYELIN_INLINE -> const Quad& {
+              return *reinterpret_cast<const Quad*>(counters + next[at][1]);
+            },
+            [&](std::uint32_t at) MYELIN_INLINE { return std::exchange(words, words + next[at][0]); });
       }
     });
     return words;
@@ -153,7 +194,7 @@ class DueSubrows {
   }
 
   alignas(64) std::uint32_t left_[kMostTiles * kTile + kLanes];
-  alignas(64) std::array<std::uint16_t, 2> present_[kMostTiles * kTile];
+  alignas(64) std::array<std::uint16_t, 2> present_[kMostTiles * kTile + kAbreast];
   const Quad* counters_;
   std::uint32_t count_ = 0;
 };
@@ -172,7 +213,7 @@ std::uint64_t sum_due(WaitingSynapses& waiting, Step step, const StripSums& to) 
     sum_words(like, batch, end - batch.words, to);
     total += std::exchange(end, batch.words) - batch.words;
   };
-  for (const auto [first, tiles] : waiting.subrows.runs()) {
+  for (const auto [first, tiles] : waiting.subrows.runs(step)) {
     for (std::uint32_t done = 0; done < tiles; done += DueSubrows::kMostTiles) {
       DueSubrows due(waiting.subrows, {first + done, std::min(tiles - done, DueSubrows::kMostTiles)}, step);
       Quad base = {0, static_cast<std::uint32_t>(step), 0, 0};

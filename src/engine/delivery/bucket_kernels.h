@@ -9,12 +9,13 @@ namespace myelin::engine {
 
 // Synapses under way that have the same targets and the same distribution of weights, whatever their bundles.
 struct WaitingSynapses {
-  bool has(Step step) const { return words.has(step) || !subrows.empty(); }
+  bool has(Step step) const { return words.has(step) || subrows.has(step); }
 
   // Any of their strips.
   const Bundle* bundle;
   std::uint32_t strip;
-  int shift;  // from its unit to that of the sums
+  int shift;     // from its unit to that of the sums
+  int lifetime;  // of its tiles, roughly
   // A queued bundle's synapses wait one by one, as their random words.
   Buckets<std::uint32_t> words;
   // Any other's wait as subrows, still undrawn.

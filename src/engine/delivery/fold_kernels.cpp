@@ -111,5 +111,9 @@ void fold_sums(NeuronRange slots, const Addend& addend, float* inputs) {
             inputs);
 }
 
+void fold_sums(NeuronRange slots, const WideAddend& addend, float* inputs) {
+  if (addend.sums != nullptr) fold_sums(slots, {addend.sums, addend.origin, true}, addend.unit, inputs);
+}
+
 }  // namespace myelin::engine
 #endif

@@ -33,11 +33,22 @@ struct Addend {
   float unit = 0;
 };
 
+// The same with sums of 32 bits, which adding leaves zero.
+struct WideAddend {
+  std::uint32_t* sums = nullptr;
+  std::uint32_t origin = 0;
+  float unit = 0;
+};
+
 // The last that cells get in a step. They can add it on their way through the state, which saves a pass for
 // each and gives the same bits.
 struct LastInput {
-  std::array<Addend, 2> sums;  // the second inhibits
-  Addend noise;                // which excites, after the sums
+  bool has_short_sums() const { return sums[0].counts != nullptr || sums[1].counts != nullptr; }
+  bool has_wide_sums() const { return wide_sums[0].sums != nullptr || wide_sums[1].sums != nullptr; }
+
+  std::array<Addend, 2> sums;           // the second inhibits
+  std::array<WideAddend, 2> wide_sums;  // or these
+  Addend noise;                         // which excites, after the sums
 };
 
 // Adds the sums in a range of slots to those in `to`, which are not short, and appends the slots that carry.
@@ -46,5 +57,6 @@ void join_sums(NeuronRange slots, SumsView from, SumsView to, std::vector<std::u
 // Adds each sum times `unit` to inputs[slot].
 void fold_sums(NeuronRange slots, SumsView from, float unit, float* inputs);
 void fold_sums(NeuronRange slots, const Addend& addend, float* inputs);
+void fold_sums(NeuronRange slots, const WideAddend& addend, float* inputs);
 
 }  // namespace myelin::engine

@@ -25,8 +25,8 @@ void SliceInput::plan_channels() {
 }
 
 std::uint64_t SliceInput::deliver(NeuronRange band, Step step, Delivery::Workspace& workspace,
-                                  Upcoming& upcoming, CellState& state) {
-  const std::uint64_t events = band_at(band).deliver(step, workspace.space, upcoming, state);
+                                  Upcoming& upcoming, CellState& state, BandSums* left) {
+  const std::uint64_t events = band_at(band).deliver(step, workspace.space, upcoming, state, left);
   if (!others_) return events;
   if (band.first == layout_.own_slots().first) others_->open(step, 1, false);
   return events + others_->deliver(step, layout_.own_slots(), band, workspace, upcoming, state);

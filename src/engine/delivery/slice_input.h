@@ -23,7 +23,10 @@ class SliceInput {
   void admit(NeuronRange band, Step first, std::uint32_t steps) { band_at(band).admit(first, steps); }
   // Then this, with a fresh workspace for each step.
   std::uint64_t deliver(NeuronRange band, Step step, Delivery::Workspace& workspace, Upcoming& upcoming,
-                        CellState& state);
+                        CellState& state, BandSums* left = nullptr);
+  // These two need separate bands.
+  BandSums& sums_for(NeuronRange band, BandSums& scratch) { return band_at(band).sums_for(scratch); }
+  void sum_ahead() { bands_.front().sum_ahead(); }
 
   void restore(Step step);
   // Before a step for which interventions may have scaled a bundle.

@@ -130,6 +130,8 @@ void WaitingSubrows::drop_before(Step step) {
   for (; count_ > 0 && static_cast<std::uint32_t>(step) - lives_[head_].first >= lives_[head_].steps;
        --count_)
     head_ = head_ + 1 == lives_.size() ? 0 : head_ + 1;
+  summed_ = count_;
+  if (std::exchange(summed_before_, step) == step) return;
   // A ring that a burst has grown would go round through memory that is not in cache.
   if (step % kStepsBetweenTrims != 0) return;
   if (lives_.size() > std::size_t{2} * peak_) make_room(peak_);
@@ -137,7 +139,7 @@ void WaitingSubrows::drop_before(Step step) {
 }
 
 void WaitingSubrows::prefetch_sizes(Step first, std::uint32_t steps, Burst& burst) const {
-  for (const Run& run : runs()) {
+  for (const Run& run : runs(first + steps - 1)) {
     for (std::uint32_t tile = run.first; tile < run.first + run.count; ++tile) {
       std::uintptr_t* lines = burst.room_for(2);
       *lines++ = std::bit_cast<std::uintptr_t>(&sizes(tile, first));

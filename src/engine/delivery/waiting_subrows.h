@@ -55,12 +55,16 @@ class WaitingSubrows {
 
   // While there is no tile: the most steps from the start of a round to the end of its spikes' delays.
   void span(std::uint32_t steps) { span_ = std::max<std::uint32_t>(span_, round_up(steps, kTile)); }
-  bool empty() const { return count_ == 0; }
+  bool has(Step step) const { return count_ > (step < summed_before_ ? summed_ : 0); }
+  // The tiles that are left then count as summed up to that step.
   void drop_before(Step step);
 
-  std::array<Run, 2> runs() const {
-    const auto to_end = std::min<std::uint32_t>(count_, lives_.size() - head_);
-    return {{{head_, to_end}, {0, count_ - to_end}}};
+  // Those that are still to be summed in a step.
+  std::array<Run, 2> runs(Step step) const {
+    const std::uint32_t summed = step < summed_before_ ? summed_ : 0;
+    const std::uint32_t first = head_ + summed - (head_ + summed < lives_.size() ? 0 : lives_.size());
+    const auto to_end = std::min<std::uint32_t>(count_ - summed, lives_.size() - first);
+    return {{{first, to_end}, {0, count_ - summed - to_end}}};
   }
   // Adding a step to the second word of one gives the counter of the subrow that is then due.
   const Quad* counters(std::size_t tile) const { return counters_.data() + tile * kTile; }
@@ -91,6 +95,9 @@ class WaitingSubrows {
   std::uint32_t count_ = 0;
   std::uint32_t peak_ = 0;  // of the count, lately
   std::uint32_t span_ = 0;
+  // So many of the oldest are summed up to that step.
+  std::uint32_t summed_ = 0;
+  Step summed_before_ = 0;
 };
 
 }  // namespace myelin::engine

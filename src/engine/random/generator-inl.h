@@ -17,6 +17,9 @@ HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
 inline constexpr std::uint32_t kLeastDrawn = std::max(kWidth, 4U);
+// Vectors that go through the rounds side by side. One after another, their waiting rounds clog the
+// processor.
+inline constexpr std::uint32_t kAbreast = 4;
 
 #if HWY_TARGET <= HWY_SSE4
 
@@ -55,10 +58,13 @@ class Generator {
   }
 
   // The first words of the sequence 0. The base then moves past them.
-  HWY_INLINE Words next() {
-    const Words words = rounds(base_ ^ keys_[0]);
-    base_ += only<0>(kWidth / 4);
-    return words;
+  HWY_INLINE void next(Words (&words)[kAbreast]) {
+#pragma GCC unroll 4
+    for (Words& each : words) {
+      each = base_ ^ keys_[0];
+      base_ += only<0>(kWidth / 4);
+    }
+    rounds_abreast(words);
   }
 
   // A round works byte by byte and then mixes linearly, so the sequence changes all vectors' first alike.
@@ -94,9 +100,16 @@ class Generator {
     return rounds(hn::AndNot(only<0>(~0U), base_) ^ keys_[0] ^ flipped);
   }
 
-  // Writes kLeastDrawn words from the base plus a counter that has the first round's key in it already.
-  HWY_INLINE void fill_keyed(const Quad& counter, std::uint32_t* words) const {
-    hn::StoreU(rounds(base_ + hn::LoadDup128(kWord, counter.data())), kWord, words);
+  // For each index below kAbreast, writes kLeastDrawn words to place(index). They are from the base plus
+  // counter(index), which has the first round's key in it already.
+  HWY_INLINE void fill_keyed(const auto& counter, const auto& place) const {
+    Words words[kAbreast];
+#pragma GCC unroll 4
+    for (std::uint32_t index = 0; index < kAbreast; ++index)
+      words[index] = base_ + hn::LoadDup128(kWord, counter(index).data());
+    rounds_abreast(words);
+#pragma GCC unroll 4
+    for (std::uint32_t index = 0; index < kAbreast; ++index) hn::StoreU(words[index], kWord, place(index));
   }
 
  private:
@@ -132,6 +145,13 @@ class Generator {
     }
 #endif
     return by_quads<kFirst, kLast>(kWord, state);
+  }
+
+  template <std::size_t kRound = 1>
+  HWY_INLINE void rounds_abreast(Words (&states)[kAbreast]) const {
+#pragma GCC unroll 4
+    for (Words& state : states) state = rounds<kRound, kRound>(state);
+    if constexpr (kRound < kRounds) rounds_abreast<kRound + 1>(states);
   }
 
   template <std::size_t kFirst, std::size_t kLast, class Tag>
@@ -185,9 +205,12 @@ class Generator {
 
   static void unswitched(const auto& loop) { loop(); }
 
-  void fill_keyed(Quad counter, std::uint32_t* words) const {
-    for (std::size_t at = 0; at < 4; ++at) counter[at] = (counter[at] + base_[at]) ^ key_.round_key(0)[at];
-    std::memcpy(words, key_.draw(counter).data(), sizeof(Quad));
+  void fill_keyed(const auto& counter, const auto& place) const {
+    for (std::uint32_t index = 0; index < kAbreast; ++index) {
+      Quad sum = counter(index);
+      for (std::size_t at = 0; at < 4; ++at) sum[at] = (sum[at] + base_[at]) ^ key_.round_key(0)[at];
+      std::memcpy(place(index), key_.draw(sum).data(), sizeof(Quad));
+    }
   }
 
  private:

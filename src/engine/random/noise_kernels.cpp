@@ -1,6 +1,7 @@
 #include "engine/random/noise_kernels.h"
 
 #include <numbers>
+#include <utility>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "engine/random/noise_kernels.cpp"
@@ -81,17 +82,25 @@ HWY_NOINLINE std::uint32_t* count_coarsely(const PoissonTable::Coarse& table, co
   const auto highs = hn::LoadDup128(bytes, high.data());
   const auto low_bits = hn::Set(halves, PoissonTable::kUndecided);
   Generator generator(key, counter);
-  for (std::uint32_t at = 0; at < counts.size(); at += kHalfLanes) {
-    const auto drawn = hn::BitCast(halves, generator.next());
-    const auto places = drawn & low_bits;
-    const auto entries =
-        hn::TableLookupBytes(lows, places) ^ hn::ShiftLeft<8>(hn::TableLookupBytes(highs, places));
-    const auto count = hn::Min(drawn, entries) & low_bits;
-    hn::Store(count, halves, counts.data() + at);
-    *undecided = at;
-    undecided +=
-        hn::AllFalse(bytes, hn::BitCast(bytes, count) == hn::Set(bytes, PoissonTable::kUndecided)) ? 0 : 1;
-  }
+  generator.unswitched([&]() MYELIN_INLINE {
+    for (std::uint32_t at = 0; at < counts.size();) {
+      Words words[kAbreast];
+      generator.next(words);
+#pragma GCC unroll 4
+      for (const Words& each : words) {
+        const auto drawn = hn::BitCast(halves, each);
+        const auto places = drawn & low_bits;
+        const auto entries =
+            hn::TableLookupBytes(lows, places) ^ hn::ShiftLeft<8>(hn::TableLookupBytes(highs, places));
+        const auto count = hn::Min(drawn, entries) & low_bits;
+        hn::Store(count, halves, counts.data() + at);
+        *undecided = std::exchange(at, at + kHalfLanes);
+        undecided +=
+            hn::AllFalse(bytes, hn::BitCast(bytes, count) == hn::Set(bytes, PoissonTable::kUndecided)) ? 0
+                                                                                                       : 1;
+      }
+    }
+  });
   return undecided;
 }
 #else
@@ -110,7 +119,7 @@ std::uint32_t* count_coarsely(const PoissonTable::Coarse& table, const Key& key,
 
 inline constexpr std::uint32_t kAtOnce = 4 * kChunk;
 
-// From a multiple of kLanes on, and to one of twice as many.
+// From a multiple of kLanes on.
 HWY_NOINLINE void two_stages(const PoissonTable& table, const Key& key, Step step, NeuronRange slots,
                              std::uint16_t* counts) {
   const hn::Rebind<std::uint16_t, decltype(kWord)> narrow;
@@ -118,7 +127,7 @@ HWY_NOINLINE void two_stages(const PoissonTable& table, const Key& key, Step ste
   for (std::uint32_t first = slots.first; first < slots.last; first += kAtOnce, counts += kAtOnce) {
     std::uint32_t* const end = count_coarsely(
         *table.coarse, key, counter_of(first / 2, 0, step),
-        std::span(counts, round_up(std::min(slots.last - first, kAtOnce), 2 * kLanes)), undecided);
+        std::span(counts, round_up(std::min(slots.last - first, kAtOnce), kAbreast * kHalfLanes)), undecided);
     for (std::uint32_t at : std::span(undecided, end)) {
       std::uint32_t words[kHalfLanes];
       fill(key, counter_of(first + at, 1, step), words, kHalfLanes);

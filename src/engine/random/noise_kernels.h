@@ -11,7 +11,7 @@ namespace myelin::engine {
 void add_poisson(const PoissonTable& table, const Key& key, Step step, NeuronRange slots, float weight,
                  float* inputs);
 
-// Only writes the counts, of a table in two stages, and up to 31 more. The slots begin at a multiple of
+// Only writes the counts, of a table in two stages, and up to 127 more. The slots begin at a multiple of
 // kLanes.
 void count_poisson(const PoissonTable& table, const Key& key, Step step, NeuronRange slots,
                    std::uint16_t* counts);

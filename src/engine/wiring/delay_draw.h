@@ -24,6 +24,7 @@ class DelayDraw {
   explicit DelayDraw(const Projection& projection);
 
   bool operator==(const DelayDraw& other) const { return std::ranges::equal(last_words_, other.last_words_); }
+  bool shares_table_with(const DelayDraw& other) const { return tables_ == other.tables_; }
   bool is_uniform() const { return last_words_.empty(); }
   // Of a delay and of the likeliest one, unless they are uniform.
   double share(std::uint32_t delay) const {
