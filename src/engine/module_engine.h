@@ -104,13 +104,14 @@ class ModuleEngine final : public Engine {
   bool advance(Tick tick, Slice& slice, NeuronRange together, Workspace& workspace,
                BandClaims* claims = nullptr);
   void advance_round(Slice& slice);
+  static void sum_ahead(const Slice& slice);
   NeuronRange band_at(const Slice& slice, std::uint32_t slot) const {
     return overlap(slice.slots, layout_.rest_of_band(slot));
   }
   Upcoming state_of(NeuronRange band) const;
   void fire_sources(Step step, const Slice& slice, Workspace& workspace, std::vector<NeuronId>& fired) const;
   void advance_band(Step step, const Slice& slice, NeuronRange band, Workspace& workspace,
-                    std::vector<NeuronId>& fired, LastInput last = {});
+                    std::vector<NeuronId>& fired, LastInput last = {}, BandSums* left = nullptr);
   bool add_last_input(const Segment& segment, Step taken_in, Workspace& workspace, CellState& state,
                       LastInput& last) const;
   void deal_by_step(std::span<const NeuronId> spikes);
@@ -172,8 +173,15 @@ class ModuleEngine final : public Engine {
   // With several steps in a tick, these deliver instead of `delivery_`.
   std::deque<SliceInput> slice_inputs_;
   Delivery delivery_;
-  // Of the present stage. The two go through their stages side by side.
-  std::size_t learning_pieces_ = 0;
+  const std::function<void(std::size_t)> advance_round_ = [this](std::size_t slice) {
+    advance_round(slices_[slice]);
+  };
+  const std::function<void(std::size_t)> sum_ahead_ = [this](std::size_t slice) {
+    sum_ahead(slices_[slice]);
+  };
+  // Of the present stage. The two go through their stages side by side. All threads wait for each cache line
+  // that a round has changed, so these share one.
+  alignas(kCacheLine) std::size_t learning_pieces_ = 0;
   std::size_t delivery_pieces_ = 0;
   std::size_t first_delivery_pieces_ = 0;  // as it was last opened
   bool opens_delivery_beside_ = false;     // in the first of learning's pieces
@@ -182,8 +190,8 @@ class ModuleEngine final : public Engine {
   std::uint32_t step_ = 0;   // the first of the present round
   std::uint32_t round_ = 1;  // its steps
   bool pieces_are_slices_ = false;
-  std::vector<std::vector<NeuronId>> fired_by_step_{steps_};  // scratch
   std::uint64_t events_ = 0;  // of the steps of tick() so far, without the slices' own
+  alignas(kCacheLine) std::vector<std::vector<NeuronId>> fired_by_step_{steps_};  // scratch
   std::vector<Slice> slices_;
   std::array<OpenTick, 2> open_ticks_;  // by parity
   std::vector<Digest> band_digests_;

@@ -6,6 +6,8 @@
 //
 // Several steps are taken in *rounds*. A round is as many steps as no spike of it can act in, so slices go
 // through it without meeting. Whatever must be done between steps for the whole module makes it one step.
+#include <utility>
+
 #include "base/errors.h"
 #include "engine/cells/cell_kernels.h"
 #include "engine/cells/state_prefetch.h"
@@ -35,6 +37,18 @@ void join_fired(std::vector<NeuronId>& fired, const std::vector<NeuronId>& more,
   if (of_sources) std::inplace_merge(fired.begin(), middle, fired.end());
 }
 
+struct EndOfWorkAhead {
+  ~EndOfWorkAhead() { parallel.settle(); }
+  Parallel& parallel;
+};
+
+void fold_last_sums(NeuronRange slots, LastInput& last, CellState& state) {
+  for (const bool inhibitory : {false, true}) {
+    fold_sums(slots, last.sums[inhibitory ? 1 : 0], state.input(inhibitory));
+    fold_sums(slots, std::exchange(last.wide_sums[inhibitory ? 1 : 0], {}), state.input(inhibitory));
+  }
+}
+
 }  // namespace
 
 // A thread uses the same for all modules, which keeps it in cache.
@@ -46,6 +60,7 @@ struct ModuleEngine::Workspace {
   }
 
   Delivery::Workspace delivery;
+  BandSums last_sums;
   Buffer<float> currents{kWidestBand};
   Buffer<std::uint16_t> noise{kWidestBand};
   std::vector<NeuronId> fired_in_step;
@@ -62,13 +77,16 @@ void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& para
     });
   };
   const Intake& heeded = take_in(intake);
+  // An intervention may rebuild what a band sums ahead from.
+  const auto* const ahead = has_rounds() && interventions_.are_idle() ? &sum_ahead_ : nullptr;
+  const EndOfWorkAhead at_last{parallel};
   for (;; step_ += round_) {
     for (std::size_t pieces = open_round(step_ == 0 ? heeded : no_intake_, threads); pieces > 0;
          pieces = proceed_in_round())
       share_out(pieces, [this](std::size_t piece) { work(piece); });
     if (steps_ > 1) {
       // A round is too short for a slice to change threads, which `parallel` can see to.
-      parallel.for_each(slices_.size(), [this](std::size_t slice) { advance_round(slices_[slice]); });
+      parallel.repeat(slices_.size(), advance_round_, ahead);
     } else if (threads > 1) {
       share_out(slices_.size(), [this](std::size_t slice) { advance(tick_, slice); });
     } else {
@@ -269,9 +287,11 @@ void ModuleEngine::advance_round(Slice& slice) {
         const NeuronRange band = band_at(slice, slot);
         if (within == step_) slice.input->admit(band, step, round_);
         Upcoming upcoming = state_of(within == step_ ? band : NeuronRange{band.first, band.first});
+        BandSums* const left =
+            slice.input->has_separate_bands() ? &slice.input->sums_for(band, workspace.last_sums) : nullptr;
         harvest.events +=
-            slice.input->deliver(band, step, workspace.delivery, upcoming, band_states_.at(band.first));
-        advance_band(step, slice, band, workspace, fired);
+            slice.input->deliver(band, step, workspace.delivery, upcoming, band_states_.at(band.first), left);
+        advance_band(step, slice, band, workspace, fired, {}, left);
       }
       interventions_.silence(tick, fired);
       learning_.close(slots, fired);
@@ -286,6 +306,11 @@ void ModuleEngine::advance_round(Slice& slice) {
     take_steps(slice.slots);
   }
   if (is_last_round()) std::ranges::sort(harvest.fired);
+}
+
+void ModuleEngine::sum_ahead(const Slice& slice) {
+  const FloatMode mode;
+  if (slice.input != nullptr && slice.input->has_separate_bands()) slice.input->sum_ahead();
 }
 
 Upcoming ModuleEngine::state_of(NeuronRange band) const {
@@ -307,23 +332,21 @@ bool ModuleEngine::add_last_input(const Segment& segment, Step taken_in, Workspa
                                   CellState& state, LastInput& last) const {
   const auto& [group, slots, stimuli] = segment;
   const bool has_begun = taken_in >= first_tick_ * steps_;
-  if (has_begun &&
-      std::ranges::any_of(last.sums, [](const Addend& sums) { return sums.counts != nullptr; })) {
+  if (has_begun && (last.has_short_sums() || last.has_wide_sums()) && can_take(*group, last)) {
     if (const std::optional<Addend> noise =
             stimuli_.noise_as_addend(stimuli, taken_in, slots, workspace.noise.data())) {
       last.noise = *noise;
       return true;
     }
   }
-  for (const bool inhibitory : {false, true})
-    fold_sums(slots, last.sums[inhibitory ? 1 : 0], state.input(inhibitory));
+  fold_last_sums(slots, last, state);
   if (has_begun) stimuli_.add_noise(stimuli, taken_in, slots, state);
   return false;
 }
 
-// Once the static synapses have delivered to it, but for `last`. Appends to `fired`.
+// Once the static synapses have delivered to it, but for `last` or what is `left`. Appends to `fired`.
 void ModuleEngine::advance_band(Step step, const Slice& slice, NeuronRange band, Workspace& workspace,
-                                std::vector<NeuronId>& fired, LastInput last) {
+                                std::vector<NeuronId>& fired, LastInput last, BandSums* left) {
   const Tick tick = step / steps_;
   CellState& state = band_states_.at(band.first);
   OpenTick& shared = open_ticks_[tick % 2];
@@ -331,6 +354,10 @@ void ModuleEngine::advance_band(Step step, const Slice& slice, NeuronRange band,
   for (auto segment = std::ranges::lower_bound(slice.segments, band.first, {}, first_slot);
        segment != slice.segments.end() && segment->slots.first < band.last; ++segment) {
     const auto& [group, slots, stimuli] = *segment;
+    if (left != nullptr) {
+      left->find(slots, last);
+      if (!learning_.empty() || projection_changes_.delivers()) fold_last_sums(slots, last, state);
+    }
     learning_.deliver(lag_of(group->cell), slots, workspace.delivery.space, state);
     if (fresh_input_)
       fresh_input_->add_previews(learning_, projection_changes_, step, slots, workspace.delivery.space);
@@ -346,6 +373,7 @@ void ModuleEngine::advance_band(Step step, const Slice& slice, NeuronRange band,
                                            fresh_input_ ? &fresh_input_->state() : nullptr, spikes)
                      : advance_cells(*group, slots, currents, state, spikes, is_left ? &last : nullptr));
   }
+  if (left != nullptr) left->end();
   if (precedes_digest(tick) && step + 1 == (tick + 1) * steps_) {
     const std::uint32_t index = band.first / layout_.band_width();
     band_digests_[index] = digest_of_band(index);

@@ -324,9 +324,7 @@ constexpr std::array kByCell = {kAdvance<CurrentBased<Exponential, kFine>, kKeep
 
 NeuronId* advance(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
                   NeuronId* fired, const LastInput* last) {
-  const auto& whole = last == nullptr         ? kByCell<false, false>
-                      : last->has_wide_sums() ? kByCell<false, false, Takes::kWideSums>
-                                              : kByCell<false, false, Takes::kShortSums>;
+  const auto& whole = last != nullptr ? kByCell<false, false, Takes::kShortSums> : kByCell<false, false>;
   const auto& fine = !group.keeps_remainders ? kByCell<true, false>
                      : last == nullptr       ? kByCell<true, true>
                                              : kByCell<true, true, Takes::kWideSums>;
@@ -351,8 +349,8 @@ HWY_EXPORT(advance);
 HWY_EXPORT(add);
 
 bool can_take(const CellGroup& group, const LastInput& last) {
-  if (group.own || (last.has_short_sums() && last.has_wide_sums())) return false;
-  return !group.has_fine_steps() || (group.keeps_remainders && !last.has_short_sums());
+  if (group.own) return false;
+  return group.has_fine_steps() ? group.keeps_remainders && !last.has_short_sums() : !last.has_wide_sums();
 }
 
 NeuronId* advance_cells(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,

@@ -212,6 +212,64 @@ TEST(Rounds, KeepTheSameStateForAnyThreadsAcrossAnIntervention) {
   }
 }
 
+// Two slices in three work ahead after each round.
+class WorkingAhead final : public Parallel {
+ public:
+  using Body = std::function<void(std::size_t)>;
+
+  void for_each(std::size_t count, const Body& body) override { Serial().for_each(count, body); }
+  void repeat(std::size_t count, const Body& body, const Body* ahead) override {
+    for_each(count, body);
+    for (std::size_t index = 0; ahead != nullptr && index < count; ++index) {
+      if (++offers % 3 != 0) (*ahead)(index);
+    }
+  }
+  unsigned width() const override { return 4; }
+
+  std::size_t offers = 0;
+};
+
+// One channel ends within a population, one has carries, and another lies beside that one in its band. A list
+// that brings nothing keeps the plain run's cells from adding any sums themselves.
+TEST(Rounds, GiveTheSameWhenBandsSumAheadAndCellsAddTheSums) {
+  const char* const spread = "v = {uniform = [-65, -50]}";
+  const char* const drive = "i_offset = {uniform = [0.5, 1.2]}";
+  const char* const delay = "{normal = [1.5, 0.75], min = 0.05}";
+  const std::string text =
+      "step = 0.1\n" + module("m") + "interventions = {deadline = 0, delay = 1}\n" +
+      population("a", 5003, "IF_curr_exp", drive, spread) +
+      population("s", 20, "SpikeSourcePoisson", "rate = 300") +
+      population("b", 100, "IF_curr_alpha", drive, spread) +
+      population("c", 4100, "IF_cond_exp", drive, spread) + probe("m.a[4000:5003]") + probe("m.b") +
+      probe("m.c[0:1000]") + stimulus("m.a", "poisson = {rate = 9000, weight = 0.001}") +
+      projection("m.s", "m.a[5000:5002]", "{fixed_outdegree = 60000}", 0x1p-20, "{uniform = [0.1, 0.3]}") +
+      projection("m.s", "m.b[10:50]", "{fixed_outdegree = 100}", "{normal = [0.01, 0.001]}", delay) +
+      projection("m.s", "m.c", "{fixed_outdegree = 2000}", "{normal = [0.001, 0.0001]}", delay) +
+      projection("m.a", "m.c", "{fixed_outdegree = 8}", 0.001, "{normal = [12, 6]}") +
+      projection("m.a", "m.c", "{fixed_outdegree = 400}", 0.001, "{uniform = [0.1, 15]}") +
+      projection("m.a", "m.a", "{fixed_outdegree = 300}", "{normal = [-0.01, 0.001]}", delay);
+  const Model model = seeded(text);
+  const Model plain_model = seeded(text + listed("m.s", "m", "[0, 0, 0, 0.1]"));
+  Serial serial;
+  WorkingAhead ahead;
+  Lockstep plain(plain_model, {}, serial, serial);
+  Lockstep alone(model, {}, serial, serial);
+  Lockstep shared(model, {.threads = 4}, serial, ahead);
+  while (alone.tick() < 40) {
+    if (alone.tick() % 7 == 6) shared.engine(0)->load(shared.engine(0)->save({}));
+    for (Lockstep* run : {&plain, &alone, &shared}) {
+      if (run->tick() == 9)
+        run->samples(0)[0] = pack_intervention({.group = {0, {{2000, 4500}}}, .values = {{"v", {-70}}}}, 0);
+      run->step();
+      ASSERT_EQ(run->outputs()[0].fired, plain.outputs()[0].fired) << run->tick();
+      ASSERT_TRUE(run->outputs()[0].probes == plain.outputs()[0].probes) << run->tick();
+    }
+    ASSERT_EQ(shared.outputs()[0].synaptic_events, alone.outputs()[0].synaptic_events) << alone.tick();
+    ASSERT_TRUE(shared.engine(0)->save({}) == alone.engine(0)->save({})) << alone.tick();
+  }
+  EXPECT_GT(ahead.offers, 500);
+}
+
 TEST(Rounds, CountEachSynapseOfASpikeOnce) {
   for (const char* rule : {"{fixed_outdegree = 30}", "{fixed_outdegree = 9000}", "{fixed_indegree = 1}"}) {
     const Model model = seeded("step = 0.1\n" + module("m") + firing_at("s", "0.3, 1") +
