@@ -7,8 +7,6 @@ import numpy as np
 import pytest
 from harness import REPOSITORY
 
-pytestmark = pytest.mark.race
-
 
 def rewarded_triplets():
     """Its 360,000 weights and eligibilities are saved in pages."""

@@ -77,7 +77,6 @@ def recorded(folder):
     ]
 
 
-@pytest.mark.race
 def test_each_has_the_bits_of_a_run_or_a_fork_whatever_came_before(cli):
     options = {"pace": "lockstep", "threads": 1}
     with myelin.start(brain(), "run", TICKS, **options) as job, job.connect() as run:

@@ -153,7 +153,7 @@ std::vector<NodeIndex> Equations::jumps_in(Value root) const {
 // The expression at other values of the variables and of the time, with this step's draws for its noise.
 Value Equations::shifted(Value root, const Values& by, double time) {
   const auto shift = [&](Value part) {
-    const Node node = part.node();
+    const Node& node = part.node();
     if (node.op == Op::kVariable) return part + by[node.index];
     if (node.op == Op::kTime) return part + time;
     return node.op == Op::kNoise ? standard_normal(graph_, node.index) * (1 / std::sqrt(step_)) : part;
