@@ -329,6 +329,7 @@ TEST_P(OldDisks, NodesThatGoBackToTheirFirstFileWaitForAMemberOfAHaltedRun) {
 TEST_P(OldDisks, ABackupThatWasStartedAndStoppedReplacesNoOtherLog) {
   site.found(100);
   std::vector<Disk> backups;
+  backups.reserve(3);
   for (NodeId machine = 0; machine < 3; ++machine) backups.push_back(world[machine].files().durable());
   save_on(300);
   site.stop();
