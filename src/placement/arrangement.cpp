@@ -70,20 +70,25 @@ Arrangement::Arrangement(const Problem& problem, std::vector<Pair> homes, const 
   const bool lumpy = problem.options.fill == Fill::kFitted && modules_each <= kFewModules;
   tolerated_ = kImbalanceTolerated + (lumpy ? std::max(1.0, kFewModules - modules_each) / modules_each : 0);
   for (const NodeId node : in_use) cost_ += work_price(node);
-  count_all(1);
+  count_priced(1);
+  for (LinkId link = 0; link < rides_.size(); ++link) {
+    if (rides_[link]) count_link(link, 1);
+  }
 }
 
 void Arrangement::set_prices(DelayPrices prices) {
-  count_all(-1);
+  count_priced(-1);
   prices_ = std::move(prices);
   prices_.by_link.resize(problem_.wiring.links.size());
   prices_.by_step.resize(homes_.size());
-  count_all(1);
+  count_priced(1);
 }
 
-void Arrangement::count_all(int sign) {
+void Arrangement::count_priced(int sign) {
   for (ModuleId module = 0; module < homes_.size(); ++module) count_work(module, sign);
-  for (LinkId link = 0; link < problem_.wiring.links.size(); ++link) count_link(link, sign);
+  for (LinkId link = 0; link < problem_.wiring.links.size(); ++link) {
+    if (!rides(link)) count_link(link, sign);
+  }
 }
 
 void Arrangement::move(ModuleId module, Pair to) {

@@ -63,7 +63,7 @@ class Arrangement {
     std::int32_t rate = 0;
   };
 
-  void count_all(int sign);
+  void count_priced(int sign);
   void count_module(ModuleId module, int sign);
   void count_work(ModuleId module, int sign);
   void count_link(LinkId id, int sign);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/on_demand.h"
 #include "realtime/frame_echoes.h"
 #include "realtime/run_view.h"
 #include "realtime/tick_figures.h"
@@ -65,7 +66,7 @@ class TickContext {
   const std::shared_ptr<ClaimedMemory> claimed_memory;
 
   // The receiving thread writes the first two, and pipelines the others.
-  std::vector<Track> heard{run->feeds.of_actuator(0)};  // by feed: from other nodes, or from the log
+  OnDemand<Track> heard{run->feeds.of_actuator(0)};  // by feed: from other nodes, or from the log
   std::vector<Track> sealed{run->model.sensors.size()};
   std::vector<Track> projected{run->wiring.modules.size()};
   std::vector<Track> actuated{run->model.actuators.size()};
