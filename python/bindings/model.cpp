@@ -16,10 +16,10 @@ namespace {
 
 using namespace py::literals;
 
-template <class Item, class Describe>
-py::tuple describe_each(const std::vector<Item>& items, const Describe& describe) {
+template <class Items, class Describe>
+py::tuple describe_each(const Items& items, const Describe& describe) {
   py::list described;
-  for (const Item& item : items) described.append(describe(item));
+  for (const auto& item : items) described.append(describe(item));
   return described;
 }
 

@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike
 
 from . import _core
 from ._core import InputError
+from ._matrices import with_matrices
 from ._model_files import ModelFiles, Table
 from ._neuron_values import for_each_neuron
 from ._units import bare
@@ -158,6 +159,29 @@ class Model:
         _append(self._tables, "projection", **ends, **synapses, **seeds, plasticity=plasticity)
         return len(self._tables["projection"]) - 1
 
+    def connectome(
+        self,
+        sources: Sequence[Group],
+        targets: Sequence[Group],
+        connect: Rule,
+        *,
+        weight: Number | ArrayLike,
+        delay: Number | ArrayLike,
+        plasticity: Plasticity | str | None = None,
+        receptor: Receptor | None = None,
+    ) -> None:
+        """Projections between pairs of groups. Any number may be a matrix, with a row for each source.
+
+        The first of `connect`, `weight` and `delay` that has one links the pairs for which it is not 0. Their
+        indices follow those of all project() calls, row by row.
+        """
+        if isinstance(sources, str | Population) or isinstance(targets, str | Population):
+            raise InputError("sources and targets are each a list of groups")
+        given = {"connect": connect, "weight": weight, "delay": delay}
+        keys = {key: with_matrices(key, value, (len(sources), len(targets))) for key, value in given.items()}
+        ends = {"from": list(sources), "to": list(targets)}
+        _append(self._tables, "connectome", **ends, **keys, plasticity=plasticity, receptor=receptor)
+
     def poisson(
         self,
         to: Group,
@@ -274,7 +298,8 @@ class Model:
 
     def synapses(self, projection: int) -> Synapses:
         """A projection's synapses exactly as a run would begin with them."""
-        index = range(len(self._tables.get("projection", [])))[projection]
+        in_connectome = projection >= 0 and "connectome" in self._tables
+        index = projection if in_connectome else range(len(self._tables.get("projection", [])))[projection]
         with model_file(self) as file:
             return Synapses(*in_thread(lambda: _core.synapses(file, index)))
 

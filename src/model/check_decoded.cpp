@@ -292,10 +292,10 @@ void check_decoded(const Projection& projection, const SynapseList& list) {
 
 void check_decoded(const Model& model) {
   MYELIN_WELL_FORMED(!model.modules.empty() && model.modules.size() <= limits::kModules);
-  MYELIN_WELL_FORMED(model.projections.size() <= limits::kProjections);
+  model.projections.check();
   for (const ModuleSpec& module : model.modules) check_module(module);
   check_sensors(model);
-  for (const Projection& projection : model.projections) check_projection(model, projection);
+  model.projections.for_each([&](const Projection& projection) { check_projection(model, projection); });
   for (const Stimulus& stimulus : model.stimuli) check_stimulus(model, stimulus);
   check_outputs(model);
   check_parts(model);

@@ -11,7 +11,8 @@ inline constexpr std::size_t kRowsInPiece = 1U << 17U;  // part of the store for
 // Calls visit(key in SynapseLists, module, owner) for all that has a `list` and `rows_apart`.
 void for_each_list(auto& model, const auto& visit) {
   std::uint32_t key = 0;
-  for (auto& projection : model.projections) visit(key++, projection.to.module, projection);
+  for (auto& projection : model.projections.plain) visit(key++, projection.to.module, projection);
+  key = model.projections.size();  // a table has no lists
   for (ModuleId module = 0; model.carried && module < model.carried->states.size(); ++module)
     visit(key++, module, model.carried->states[module]);
 }

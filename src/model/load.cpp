@@ -108,8 +108,8 @@ Model load_model(const std::filesystem::path& file) { return parse_model(read_to
 Model parse_model(std::string_view text, const std::filesystem::path& file) {
   const toml::table document = parse_toml(text, file);
   const Field root(document, "the model");
-  root.allow_only({"seed", "step", "resets", "cell", "synapse", "module", "projection", "stimulus", "sensor",
-                   "actuator", "probe"});
+  root.allow_only({"seed", "step", "resets", "cell", "synapse", "module", "projection", "connectome",
+                   "stimulus", "sensor", "actuator", "probe"});
   Model model;
   if (const auto seed = root.find("seed")) model.seed = seed->whole(0, INT64_MAX);
   model.modules = read_modules(root);
@@ -127,7 +127,7 @@ Model parse_model(std::string_view text, const std::filesystem::path& file) {
   SynapseReader own_rules(
       named_tables(root, "synapse", {"name", "equations", "on_pre", "on_post", "params", "initial"}));
   // Last, so that a slip elsewhere is reported without waiting for large synapse files.
-  model.projections = read_projections(root, model.sensors, groups, own_rules, file.parent_path());
+  model.projections.plain = read_projections(root, model.sensors, groups, own_rules, file.parent_path());
   probes.finish();
   return model;
 }

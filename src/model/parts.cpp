@@ -91,11 +91,11 @@ void check_parts(const Model& model) {
     const std::vector<Share> targets = shares_of(model, to);
     MYELIN_WELL_FORMED(sources.size() == 1 && targets.size() == 1 && sources[0].part == targets[0].part);
   };
-  for (const Projection& projection : model.projections) {
+  model.projections.for_each([&](const Projection& projection) {
     check_uncut(projection.from, projection.to, projection.min_delay);
     if (const Modulator* spikes = projection.modulating_spikes())
       check_uncut(spikes->from, projection.to, spikes->delay);
-  }
+  });
 }
 
 }  // namespace myelin

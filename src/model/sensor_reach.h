@@ -12,11 +12,10 @@ inline std::set<ModuleId> modules_reached(const Model& model, const Sensor& sens
   std::set<ModuleId> modules = {sensor.to.module};
   for (ModuleId module = 0; sensor.takes_resets() && module < model.modules.size(); ++module)
     modules.insert(module);
-  for (const Projection& projection : model.projections) {
-    if (!projection.plasticity || !projection.plasticity->modulator) continue;
+  model.projections.for_each_modulated([&](const Projection& projection) {
     const auto index = projection.plasticity->modulator->sensor;
     if (index && model.sensors[*index].name == sensor.name) modules.insert(projection.to.module);
-  }
+  });
   return modules;
 }
 

@@ -8,36 +8,44 @@
 namespace myelin {
 namespace {
 
-// `divide` gives a group's shares.
+// `divide` gives a group's shares. A connectome has hundreds of thousands of links, which every node works
+// out.
 std::vector<Link> links_of(const Model& model, const auto& divide) {
-  std::map<std::pair<ModuleId, ModuleId>, Link> by_ends;
-  const auto join = [&](const std::vector<Share>& sources, ModuleId target, Tick lookahead, Tick reach) {
-    for (const auto& [source, senders] : sources) {
+  std::vector<Link> links;
+  links.reserve(model.projections.size());
+  const auto join = [&](std::vector<Share> sources, ModuleId target, Tick lookahead, Tick reach) {
+    for (auto& [source, senders] : sources) {
       if (source == target) continue;
-      Link& link =
-          by_ends.try_emplace({source, target}, Link{source, target, INT64_MAX, INT64_MAX}).first->second;
-      link.lookahead = std::min(link.lookahead, lookahead);
-      link.reach = std::min(link.reach, reach);
-      link.source_steps = model.steps_of(senders);
-      link.senders.insert(link.senders.end(), senders.ranges.begin(), senders.ranges.end());
+      const std::uint32_t steps = model.steps_of(senders);
+      links.push_back({source, target, lookahead, reach, std::move(senders.ranges), 0, steps});
     }
   };
-  for (const Projection& projection : model.projections) {
-    const std::vector<Share> sources = divide(projection.from);
+  model.projections.for_each([&](const Projection& projection) {
     const Modulator* modulator = projection.modulating_spikes();
     const std::uint32_t n = model.steps_of(projection.to);
     for (const auto& [target, targets] : divide(projection.to)) {
-      join(sources, target, projection.min_delay / n, reach_of(model, projection, targets));
+      join(divide(projection.from), target, projection.min_delay / n, reach_of(model, projection, targets));
       if (modulator != nullptr)
         join(divide(modulator->from), target, modulator->delay / n, modulator->delay / n);
     }
+  });
+  const auto ends = [](const Link& link) { return std::pair(link.source, link.target); };
+  std::ranges::sort(links, {}, ends);
+  auto last = links.begin();
+  for (auto next = links.begin(); next != links.end(); ++last) {
+    std::swap(*last, *next);
+    while (++next != links.end() && ends(*next) == ends(*last)) {
+      last->lookahead = std::min(last->lookahead, next->lookahead);
+      last->reach = std::min(last->reach, next->reach);
+      last->senders.insert(last->senders.end(), next->senders.begin(), next->senders.end());
+    }
+    if (last->senders.size() > 1) last->senders = united(std::move(last->senders));
   }
-  std::vector<Link> links;
-  for (auto& [ends, link] : by_ends) {
-    const auto back = by_ends.find({link.target, link.source});
-    link.reach_back = back == by_ends.end() ? 0 : back->second.reach;
-    link.senders = united(std::move(link.senders));
-    links.push_back(std::move(link));
+  links.erase(last, links.end());
+  links.shrink_to_fit();
+  for (Link& link : links) {
+    const auto back = std::ranges::equal_range(links, std::pair(link.target, link.source), {}, ends);
+    link.reach_back = back.empty() ? 0 : back.front().reach;
   }
   return links;
 }
@@ -50,10 +58,10 @@ std::vector<std::set<ModuleId>> targets_of_sensors(const Model& model) {
   for (std::uint32_t index = 0; index < model.sensors.size(); ++index) add(index, model.sensors[index].to);
   for (ModuleId part = 0; model.takes_resets() && part < model.part_count(); ++part)
     targets.back().insert(part);
-  for (const Projection& projection : model.projections) {
-    if (!projection.plasticity || !projection.plasticity->modulator) continue;
-    if (const auto sensor = projection.plasticity->modulator->sensor) add(*sensor, projection.to);
-  }
+  model.projections.for_each_modulated([&](const Projection& projection) {
+    if (const auto sensor = projection.plasticity.value().modulator.value().sensor)
+      add(*sensor, projection.to);
+  });
   return targets;
 }
 
@@ -104,23 +112,27 @@ const Population& population_of(const ModuleSpec& module, NeuronId neuron) {
 
 Wiring::Wiring(const Model& model)
     : links(links_of(model, [&](const Group& group) { return shares_of(model, group); })),
-      tracts(model.parts.empty()
-                 ? links
-                 : links_of(model,
-                            [](const Group& group) { return std::vector<Share>{{group.module, group}}; })),
+      tracts_of_parts(model.parts.empty() ? std::vector<Link>()
+                                          : links_of(model,
+                                                     [](const Group& group) {
+                                                       return std::vector<Share>{{group.module, group}};
+                                                     })),
+      has_parts(!model.parts.empty()),
       modules(model.part_count()),
       sensor_targets(targets_of_sensors(model)) {
   for (LinkId link = 0; link < links.size(); ++link) {
     modules[links[link].source].outgoing.push_back(link);
     modules[links[link].target].incoming.push_back(link);
   }
-  for (LinkId tract = 0; tract < tracts.size(); ++tract) {
-    for (const ModuleId part : parts_of(model, tracts[tract].source)) modules[part].tracts.push_back(tract);
+  for (LinkId tract = 0; tract < tracts().size(); ++tract) {
+    for (const ModuleId part : parts_of(model, tracts()[tract].source)) modules[part].tracts.push_back(tract);
   }
-  for (std::uint32_t index = 0; index < model.projections.size(); ++index) {
-    for (const ModuleId part : parts_of(model, model.projections[index].to.module))
-      modules[part].projections.push_back(index);
-  }
+  std::uint32_t counted = 0;
+  model.projections.for_each([&](const Projection& projection) {
+    for (const ModuleId part : parts_of(model, projection.to.module))
+      modules[part].projections.push_back(counted);
+    ++counted;
+  });
   for (std::uint32_t index = 0; index < model.sensors.size(); ++index) {
     for (const ModuleId part : sensor_targets[index]) modules[part].sensors.push_back(index);
   }

@@ -37,8 +37,12 @@ struct ModuleWiring {
 
 struct Wiring {
   explicit Wiring(const Model& model);
+  // The links between whole modules, as users know them.
+  const std::vector<Link>& tracts() const { return has_parts ? tracts_of_parts : links; }
+
   std::vector<Link> links;
-  std::vector<Link> tracts;  // the links between whole modules, as users know them
+  std::vector<Link> tracts_of_parts;
+  bool has_parts = false;
   std::vector<ModuleWiring> modules;
   std::vector<std::set<ModuleId>> sensor_targets;  // by sensor: the modules that take its samples
 };

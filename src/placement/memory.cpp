@@ -87,7 +87,10 @@ double planned_bytes(const Model& model, const Wiring& wiring, const Plan& plan,
 }
 
 double model_bytes(const Model& model) {
-  auto once = static_cast<double>(model.projections.size() * sizeof(Projection));
+  // In a table, a projection takes less than the link that it makes.
+  constexpr std::size_t kLinkBytes = 256;
+  const bool in_table = model.projections.table || model.projections.should_pack();
+  auto once = static_cast<double>(model.projections.size() * (in_table ? kLinkBytes : sizeof(Projection)));
   double arrays = kStimulusBytes * static_cast<double>(model.stimuli.size());
   for (const ModuleSpec& module : model.modules) {
     for (const Population& population : module.populations) {

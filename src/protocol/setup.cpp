@@ -52,7 +52,7 @@ void check_fit(const Setup& setup) {
     for (const auto figure : Conditions::kFigures)
       MYELIN_WELL_FORMED(node.conditions.*figure >= 0 && std::isfinite(node.conditions.*figure));
   }
-  for (const Projection& projection : setup.model.projections)
+  for (const Projection& projection : setup.model.projections.plain)
     MYELIN_WELL_FORMED(setup.lists_apart || projection.rows_apart == 0);
   check_members(setup, setup.plan.members);
   for (const Homes& homes : setup.plan.homes) {
@@ -93,9 +93,10 @@ Setup without_lists(Setup setup) {
 void check_packed_size(const Setup& setup) {
   // Each list takes a little more room in pieces, and they may all go to one node.
   constexpr std::size_t kBytesForPiece = 96;
-  const std::size_t pieces = setup.lists_apart ? setup.model.projections.size() + setup.model.modules.size() +
-                                                     kMaxMessageBytes / sizeof(ListedSynapse) / kRowsInPiece
-                                               : 0;
+  const std::size_t pieces = setup.lists_apart
+                                 ? setup.model.projections.plain.size() + setup.model.modules.size() +
+                                       kMaxMessageBytes / sizeof(ListedSynapse) / kRowsInPiece
+                                 : 0;
   if (encoded_size(setup) + pieces * kBytesForPiece > kMaxMessageBytes - kEnvelopeBytes)
     throw InputError("the model takes over 1 GiB once packed: it needs fewer listed synapses or values");
 }
@@ -105,6 +106,11 @@ Bytes setup_file(const Setup& setup) {
     Setup own = setup;
     own.nodes = std::exchange(own.stored_nodes, {});
     return setup_file(own);
+  }
+  if (setup.model.projections.should_pack()) {
+    Setup packed = setup;
+    packed.model.projections.pack();
+    return setup_file(packed);
   }
   check_packed_size(setup);
   Bytes encoded;

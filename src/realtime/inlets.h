@@ -70,7 +70,7 @@ class Inlets {
   TickContext& context_;
   const RunView& view_;
   const Nanos& now_;
-  OnDemand<Inlet> inlets_;     // by feed
+  OnDemand<Inlet> inlets_;        // by feed
   std::vector<bool> giving_way_;  // by module
   std::vector<FeedId> open_;      // for either
   SupplierChoice choice_{context_, view_, now_};

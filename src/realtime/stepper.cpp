@@ -56,7 +56,7 @@ Stepper::Stepper(std::shared_ptr<const Blueprint> run, ModuleId module, unsigned
   }
   const std::uint32_t steps = run_->model.module_of(module).steps;
   for (const LinkId tract : wiring_.tracts) {
-    for (const NeuronRange senders : run_->wiring.tracts[tract].senders)
+    for (const NeuronRange senders : run_->wiring.tracts()[tract].senders)
       tract_ranges_.push_back(spike_range(senders, steps));
   }
   tract_hull_ = hull_of(tract_ranges_);

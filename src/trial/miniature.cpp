@@ -158,7 +158,7 @@ class Shrinker {
   }
 
   void add_projection(const Projection& projection) {
-    std::vector<Projection>& added = small_.model.projections;
+    std::vector<Projection>& added = small_.model.projections.edit();
     Projection small = projection;
     if (small.plasticity && small.plasticity->modulator) quieten(*small.plasticity, projection.to);
     if (scales_[projection.from.module] == 1 && scales_[projection.to.module] == 1)

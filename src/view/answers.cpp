@@ -40,7 +40,7 @@ Json describe_learning(const RunFolder& folder, Tick saved) {
 Json describe_links(const Model& model) {
   const Wiring wiring(model);
   Json links = Json::array();
-  for (const Link& link : wiring.tracts) {
+  for (const Link& link : wiring.tracts()) {
     links.push_back({{"source", link.source},
                      {"target", link.target},
                      {"lookahead", link.lookahead},
