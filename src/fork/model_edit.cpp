@@ -243,7 +243,9 @@ Digest declared_by(const Model& model) {
   Digest modules = 0;
   for (const ModuleSpec& module : model.modules)
     modules = hash_of(modules, module.name, module.populations, module.steps);
-  return hash_of(modules, model.projections, model.stimuli, model.sensors, model.actuators, model.probes);
+  Digest projections = 0;
+  model.projections.for_each([&](const Projection& one) { projections = hash_of(projections, one); });
+  return hash_of(modules, projections, model.stimuli, model.sensors, model.actuators, model.probes);
 }
 
 }  // namespace

@@ -107,6 +107,7 @@ class Projections {
   auto end() { return edit().end(); }
   Projection& emplace_back(Projection projection = {}) { return edit().emplace_back(std::move(projection)); }
   void push_back(Projection projection) { emplace_back(std::move(projection)); }
+  void erase(std::vector<Projection>::const_iterator place) { plain.erase(place); }
   void clear() { *this = {}; }
 
   // Throws DecodeError unless the other calls are safe.

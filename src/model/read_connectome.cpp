@@ -42,7 +42,7 @@ Axis read_axis(const Field& field, GroupReader& groups, Group (GroupReader::*rea
 bool is_matrix(const Field& field) {
   if (!field.is_array()) return ArrayFile::is_named_by(field);
   const std::vector<Field> rows = field.items("");
-  return !rows.empty() && rows[0].is_array();
+  return !rows.empty() && rows[0].is_array() && !is_matrix(rows[0]);  // or it is a distribution's pair
 }
 
 // Row by row.

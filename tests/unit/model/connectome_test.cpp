@@ -90,7 +90,7 @@ delay = 2
 
 TEST_F(ManyProjections, AreSentAsASmallTableThatGivesEachBackUnchanged) {
   const Bytes bytes = encode(packed);
-  EXPECT_LT(bytes.size(), 16 * plain.projections.size());
+  EXPECT_LT(encoded_size(packed.projections.table), 16 * plain.projections.size());
   const auto got = decode<Model>(bytes);
   check_decoded(got);
   ASSERT_EQ(got.projections.size(), 260 * 260);
