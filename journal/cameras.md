@@ -5,7 +5,7 @@
 Each sensor had an entry for every stride, and a ring of outcomes of 512 KiB in every member and snapshot, even if it never spoke. Now one seal stands for all sensors that have no sample in the same ticks, and the ring is made by the first sample.
 Only a paced run does that: in lock-step, interventions must be sealed after the sensors. A new kind of entry would have been ignored without a word by the ten places that read seals. A seal with samples stays single, so only the six that follow sealed marks had to change.
 
-SILENT
+A unit test shows one entry for 99 sensors, and a snapshot without rings. `benchmarks/cameras.py silent 100` has not been run.
 
 ## Cameras are not mended
 

@@ -55,7 +55,11 @@ a link of reach 4 lets its module compute one more tick, which restarts the runn
 A projection takes about 750 bytes, a link 100 in each of three lists, and its track and inlet 160. A true slice would need a node to fetch more before it can take a module over, and the projections' indices key their random numbers.
 So every node gets all of them, as a table of distinct values and codes of 0 to 2 bytes, and makes a projection when it is first asked for. Tracks and inlets are made likewise, and tracts are the links unless there are parts.
 
-RESULTS
+## Results
+
+On real processes, with 120 regions on 78 nodes of a busy machine and a clock 32 times slower, in one run each: **18.0 messages** a tick from 50, at most 21.1 on a node, and no late tick.
+With `--link-delay 1` it was 24.7, at most 30.3, and 217 of 640 ticks were late. That is not traced: it may be the machine's load, or doubts that feed on each other. The simulation is on time with that delay.
+400 and 1,000 regions have **not been run**, so their messages, start and memory are unknown. Before the table and the quicker wiring, `check` of 1,000 took 81 s on that machine, and 20 s with its trial remembered.
 
 ## What next
 
