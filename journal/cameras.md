@@ -5,7 +5,7 @@
 Each sensor had an entry for every stride, and a ring of outcomes of 512 KiB in every member and snapshot, even if it never spoke. Now one seal stands for all sensors that have no sample in the same ticks, and the ring is made by the first sample.
 Only a paced run does that: in lock-step, interventions must be sealed after the sensors. A new kind of entry would have been ignored without a word by the ten places that read seals. A seal with samples stays single, so only the six that follow sealed marks had to change.
 
-A unit test shows one entry for 99 sensors, and a snapshot without rings. `benchmarks/cameras.py silent 100` has not been run.
+`benchmarks/cameras.py silent 100 --ticks 3000` stored 12.8 MB before and 1.3 MB after, against 0.6 MB for one sensor, in one run each on a busy machine. Its cores did not fall: 1.40 and 1.48, against 1.08. Each sensor still has its own sealer and frames.
 
 ## Cameras are not mended
 

@@ -58,7 +58,7 @@ So every node gets all of them, as a table of distinct values and codes of 0 to 
 ## Results
 
 On real processes, with 120 regions on 78 nodes of a busy machine and a clock 32 times slower, in one run each: **18.0 messages** a tick from 50, at most 21.1 on a node, and no late tick.
-With `--link-delay 1` it was 24.7, at most 30.3, and 217 of 640 ticks were late. That is not traced: it may be the machine's load, or doubts that feed on each other. The simulation is on time with that delay.
+With `--link-delay 1` it was 24.7, at most 30.3, and 217 of 640 ticks were late. A second such run, of a later build with the table and on a quieter machine, had 17.9 and no late tick. The first is not traced: it may be the machine's load, or doubts that feed on each other. The simulation is on time with that delay.
 400 and 1,000 regions have **not been run**, so their messages, start and memory are unknown. Before the table and the quicker wiring, `check` of 1,000 took 81 s on that machine, and 20 s with its trial remembered.
 
 ## What next
