@@ -4,7 +4,6 @@
 
 `region --plastic` was to take 0.7 of the time of 0.3.0, since `lab --plastic` took 1.39 s a second. **That was missed: it takes 0.93 on one thread, and 0.95 on seven.**
 The prototypes, the traced build and the layout that was dropped are on the branch `learning-prototypes`.
-The change that keeps slices with their pieces is on the branch `learning-homes`, until the whole simulation has run with it. The figures for seven threads include it.
 
 ## Where the time goes
 

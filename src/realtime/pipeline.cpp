@@ -39,12 +39,15 @@ Pipeline::Pipeline(TickContext& context, ModuleId module, std::shared_ptr<Steppe
       has_helpers_(context.run->nodes[context.self].threads > 1),
       dominates_(has_helpers_ && stepper_->share() >= kDominantShare),
       allows_hedges_(stepper_->engine().allows_hedges()),
+      learns_(stepper_->engine().learnt().bytes() > 0),
       slices_(stepper_->engine().slices()),
       block_end_(round_down(stepper_->tick(), kBlockTicks) + kBlockTicks) {
   if (const auto begun = std::exchange(stepper_->block, nullptr)) timekeeper_.take_times(*begun);
   for (Stage* stage : {&front_, &sending_, &closing_}) stage->release(stepper_->tick());
   for (std::size_t index = 0; Slice & slice : slices_) {
     slice.stage.release(stepper_->tick());
+    if (learns_)
+      slice.thread = (2 * index + 1) * context.run->nodes[context.self].threads / (2 * slices_.size());
     sends_ |= slice.sends = stepper_->engine().sends(index++);
   }
   if (has_helpers_ && stepper_->engine().has_rounds())
@@ -180,7 +183,7 @@ bool Pipeline::take_slice(const Task& task, unsigned thread) {
   if (task.kind == Kind::kSlice) {
     if (!slice.stage.take(task.tick)) return false;
     ++in_slices_;
-    slice.thread.store(thread, std::memory_order_relaxed);
+    if (!learns_) slice.thread.store(thread, std::memory_order_relaxed);
     slice.joined = task.began;
     if (allows_hedges_) slice.claims.offer(task.tick, 0);
     return true;
@@ -276,7 +279,7 @@ void Pipeline::run_whole(const Task& task) {
   const auto worth = static_cast<std::size_t>(std::min<Nanos>(tick_cost() / kWorthAHelper, crew_->width()));
   // With nearly a thread for each slice, the odd slices would only move from cache to cache. Learning has
   // pieces for any number of threads.
-  const std::size_t slices = stepper_->engine().learnt().bytes() > 0 ? worth : slices_.size();
+  const std::size_t slices = learns_ ? worth : slices_.size();
   crew_->begin(worth >= slices ? slices : std::min(worth, (slices + 1) / 2));
   stepper_->run(task.stop, *crew_);
   times_[task.tick % 2].thread_time += crew_->end();

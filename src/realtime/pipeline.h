@@ -173,6 +173,9 @@ class Pipeline {
   const bool has_helpers_;
   const bool dominates_;  // its node
   const bool allows_hedges_;
+  // Its pieces go through the targets in order, and leave their sums and records in their owners' caches. So
+  // each slice stays with one of those, even after another thread has taken it.
+  const bool learns_;
   bool sends_ = false;
   std::unique_ptr<Crew> crew_;
   std::vector<Slice> slices_;
