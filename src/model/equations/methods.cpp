@@ -167,7 +167,7 @@ Value Equations::shifted(Value root, const Values& by, double time) {
     return shift(part);
   });
   return rewritten(root, [&](Value part) {
-    const Node node = part.node();
+    const Node node = part.node();  // NOLINT(performance-unnecessary-copy-initialization): the graph grows
     if (node.op != Op::kDivide) return shift(part);
     if (part.is_constant() || !graph_.at(node.operands[1]).is_constant() || under_a_jump.contains(part.id))
       return part;
