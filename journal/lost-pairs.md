@@ -50,13 +50,14 @@ with the refill's code. The C++ client has no engine, and gets an error.
 |---|---|
 | `myelin_sim --mode lost-pair`, 31 seeds with random models, in simulated time | 0.8 to 2.9 s, of which 0.75 is the time-out |
 | `benchmarks/lost_tenth.py --nodes 30`, one draw that was picked for taking a pair, on a busy machine | 1.1 s. `verify` passed 11 s after the loss, and the command recomputed nothing |
+| two regions of 200,000 neurons, unpaced, on six nodes of three threads, on an idle AMD EPYC (family 25) | 2.0 and 1.8 s at tick 2,000, and 2.0 s at tick 60,000 |
 
-Neither full-size regions nor 400 nodes have been measured, and nor has a `lab` with `--keep` on small disks. With full regions the pause has the recomputing of up to 4,096 ticks besides, which took 3 to 4 s in the command.
-A large run gives a tenth of its nodes 3 s to answer. So both may be near 5 s.
+Both ages lie about 2,000 ticks past a checkpoint, and the worst is 4,096. Three draws of `lost_tenth.py` with 400 nodes, on that machine, kept 25 of its 32 cores busy and had printed nothing when I cut each off after 50 s.
+So that goal is not shown, and the script probably needs the slowed clock. A `lab` with `--keep` on small disks has not been run.
 
 ## Next
 
-1. Measure those three. A fork should also take its parent's `--keep` by default and hand it to its scratch run.
+1. Measure those two. A fork should also take its parent's `--keep` by default and hand it to its scratch run.
 2. Forks that share their parent's chunks were not begun. A chunk's salt has the run's id, the fork reads and rewrites the whole input log twice, and its homes need not be the nodes that have the chunks.
 3. A paced run's reserve that is over 256 ticks behind, as after a burst, cannot go on. The refiller could give it the rest from the senders' record, and so also replace the command when all three are lost.
 4. The pause is mostly the recomputing of up to 4,096 ticks from the reserve's checkpoint. More checkpoints would shorten it, for a third more traffic each.
