@@ -28,7 +28,7 @@ TEST(DemoBrain, CuttingRemovesOnlyTheRelayToTheCortex) {
   const std::size_t kept = parse_model(demo_model({.cut = true})).projections.size();
   EXPECT_TRUE(demo_model({}).starts_with(demo_model({.cut = true})));
   ASSERT_EQ(intact.projections.size() - kept, 32);
-  for (const Projection& projection : std::span(intact.projections).subspan(kept)) {
+  for (const Projection& projection : std::span(intact.projections.plain).subspan(kept)) {
     EXPECT_EQ(intact.modules[projection.from.module].name, "thalamus0");
     EXPECT_EQ(intact.modules[projection.to.module].name, "visual0");
   }
