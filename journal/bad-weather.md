@@ -147,8 +147,11 @@ In a variant whose idle machines showed more, moves of 1.5 s scored 3.38 against
 - **A long memory loses.** I had expected it to gain most. But a fit of the same data gives the last second a weight of 0.9 for the next five, and all older figures next to none. Spares are scarce, and distrusting one costs more than trying it.
   So only a machine that was bad from its copies' arrival on is distrusted. Going by the length of the stay, as in the model, let copies go round 42 times in two minutes among machines that all turn bad under work.
 - **Spares count for most.** A good machine keeps up with one more module, and there were about twelve such. So groups go to those when no spare will do, and come together again later.
-- **Anchors** gain where spares are short, which groups now relieve, and cost moves. They stay a lever.
+- **Anchors** gain where spares are short, and cost moves. A later set of machines had 8 whose round trips were 7 ms for minutes, and no good spare. So delay counts in the record, and the swap is the rule once both records are bad. Acting sooner stays a lever.
 - **A move that is called off** does not send its copies back, as the cautious version did, since that is to a bad machine. All go to the best machine for all.
+
+On a Zen 3 at 7fa30ad7, before the swap, `bad_weather.py` had 0.06 and 0.09% of ticks late with seeds 1 and 2, in spells of at most 10 and 42 ticks. Both records equalled their replays.
+0.3.0 was not run in turn, and had had 0.6 to 8.2% with those seeds on another machine. No part of this policy has been measured by itself on real processes.
 
 ### Samples
 
@@ -161,7 +164,8 @@ An unpaced run weighed parts only by their share of its time, which has no floor
 
 ## Next
 
-1. Run the default at full size, and then the levers `trust_twins`, `anchors` and `no_groups`. Delete those that lose; `anchors` is one file.
+0. A node that turns slow while all its copies are guests gets no verdict. With seed 1 of `--mode series` one such also got no move for 10 s, and why is not known. The branch `weather-slow-guests` has an untested mend for the verdict.
+1. Run five seeds of `bad_weather.py` in turn with 0.3.0. Then run the default at full size, and the levers `trust_twins`, `anchors` and `no_groups`. Delete those that lose, and `Pipeline::round_end`, which nothing sets any more.
 2. A loop that the plan itself cuts is not healed, and the plan's share of spares has never been varied on real machines.
 3. A machine that is too slow to compute could have a seat, which would free three spares.
 4. Which machines turn bad together is known only within a run.
