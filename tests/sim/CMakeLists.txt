@@ -21,8 +21,8 @@ target_link_options(growth_bench PRIVATE LINKER:--wrap=${join_current})
 
 add_executable(test_sim_life_cycle life_cycle/life_cycle_test.cpp life_cycle/lone_seed_test.cpp life_cycle/site.cpp
                cluster/scenario.cpp cluster/burst_scenario.cpp cluster/dense_scenario.cpp
-               cluster/weather_scenario.cpp cluster/random_model.cpp)
-target_link_libraries(test_sim_life_cycle PRIVATE sim_world node client GTest::gtest_main)
+               cluster/weather_scenario.cpp cluster/random_model.cpp fork/edited_model.cpp)
+target_link_libraries(test_sim_life_cycle PRIVATE sim_world node client fork GTest::gtest_main)
 gtest_discover_tests(test_sim_life_cycle DISCOVERY_MODE PRE_TEST)
 
 file(GLOB cluster_sources CONFIGURE_DEPENDS archive/*.cpp cluster/*.cpp fork/*.cpp life_cycle/*.cpp)
