@@ -120,3 +120,12 @@ No test of 12b0619e has the mark `race`. Eight of its names are gone: five in `r
 - **One way out is withdrawn.** Retiring a lost member no longer ends a run's wait for it, which takes `resume --without`. The changelog says so.
 - **"A node is slow" is out of date.** Its 2.25 s hold only where a copy cannot move cheaply, a slow saver has 30 s more beside a third disk, and copies do move while both are late. Its fault test runs on shared cores, so it meets only the old verdict.
 - The archive's limit is new, and concerns only runs that ask for one.
+
+## After 55f4a297
+
+A model that wrote none of them read the changed tests up to 73da02f0, and found four weaker. Three are mended: the spare's lag in `rebalancer_test.cpp`, the original's digest in `test_lost_archives.py`, and the command's own recomputing beside a reserve. These are left:
+
+- The simulation's `settle_added_members` gives `--without` for any retired machine that was added, though the product may wait only for the last added. It should skip one that a listed machine came with or after, and check what `stop` kept.
+- The new test of relays pauses a tenth of the nodes, where it first cut their power. That hides a stall of saving of about 3 s on over 64 nodes, which is in the known issues.
+- The lost pair's mode waits 10 s for reserves, where it first waited 5. A run that catches up names none for that long.
+- `Audit::check_pruned` fails seed 20100039 wrongly: a guest that is released after the last save keeps its tail. It should count a former holder only if that held the module within the longest reach of the last save. It is unchanged so far.

@@ -104,3 +104,8 @@ These are estimates. The machine was never idle, so none was timed.
 At loads of 40 to 110, `test_lost_archives.py`, `test_trace.py` but for its first test, and two of `test_disk_forecast.py` passed 50 of 50.
 `test_lost_histories.py` failed its 50th round: it looked at a returning node's disk 200 ms before that had set its chunk aside. It now waits for that, and has passed 50 of 50, with `test_archive_copies.py`, `test_own_learning.py` and the runs of `test_trials.py`.
 Most of `test_archive.py` counts on a run lasting long enough for chunks to move, and so keeps its mark. `test_own_rules.py` is planted, but its 50 rounds of Brian2 have not been run.
+
+## Beside 16 busy loops
+
+`.ci/run` at 55f4a297 passed on an idle machine in 1,833 s. Beside 16 busy loops and builds, at loads of 50 to 100, it took 44 minutes and failed two of 1,861 tests in Python. Both were the tests' own faults, and are mended:
+one looked for a save by its bytes and found a timing of the same value, and one's sensor was held up by its output pipe. So a pass under that load is not shown yet.

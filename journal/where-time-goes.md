@@ -130,3 +130,43 @@ So the gain of 0.84 on Zen 3 and Ice Lake shrinks on the cores that the main job
 4. What does the [streamed kernel](a-tick-inside-a-node.md) gain in the full `lab`, and which loops does the plan still cut?
 5. What do the short spells consist of, tick by tick, and what bounds the rate at which lost time comes back?
 6. What do quicker moves and each of the controller's levers gain there?
+
+## With the streamed kernel, hedges, head starts and the second policy
+
+Four sets of 36 machines in two hours were all Zen 4, with busy hosts, and on none did the full `lab` keep pace. So the share of late ticks says nothing here, and the question of what these changes gain on Zen 5 is open.
+
+| set | build | ticks | s a second | cores | a module's tick, ms | round trip, ms | readable at p99.9, ms |
+|---|---|---|---|---|---|---|---|
+| 3 | 55f4a297 and the streamed kernel | 90,000 | 1.10 | 133 | 1.50 | 4.6 | 233 |
+| | with `--stay`, twice under a profiler | 25,000; 15,000 | 1.38; 1.26 | 143; 138 | 1.64; 1.68 | 5.4; 4.9 | 262; 416 |
+| | with `--stay --full` | 25,000 | 1.46 | 139 | 1.59 | 6.1 | 377 |
+| 4 | 6b4f4a12, with hedges and head starts | 60,000 | 1.01 | 128 | 1.49 | 4.6 | 215 |
+| | 0.3.0 | 30,000 | 2.18 | 168 | 2.08 | 8.4 | 756 |
+| 5 | 76d70a18, with the second policy | 60,000 | 1.16 | 140 | 1.66 | 5.8 | 158 |
+| | the same with 120,000 neurons a module; 85% were late | 120,000 | 1.00 | 88 | 0.96 | 4.1 | 244 |
+| 6 | b2c404fe | 30,000; 90,000 | 1.32; 1.14 | 134; 126 | 1.50; 1.55 | 5.6; 4.8 | 233; 215 |
+| | 0.3.0 | 45,000 | 1.78 | 163 | 1.96 | 7.1 | 842 |
+
+The rover's machine had 8 to 46% of its time stolen, and up to 41% of the samples were refused. The run of 90,000 ticks on set 6 equalled its replay in all 40 modules, and the others were not replayed. This is its table:
+
+| | measured | the limit |
+|---|---|---|
+| a simulated second | 1.14 s; the replay 0.98 | about 1.0, from a loop of reach 3 across machines at 2.4 ms one way and 0.65 of computing |
+| cores | 126 | about 55: a bare add takes 0.55 ns or more on these cores |
+
+| phase | half | 90% | last |
+|---|---|---|---|
+| nodes have the run | 2.25 s | 2.31 s | 2.38 s |
+| nodes have built it | 2.43 s | 2.62 s | 2.80 s |
+
+The last module finished a typical tick 1.8 ms after the others, and the slowest 1% 9 ms after. A tick was readable after 80 ms, and the slowest 1% after 164.
+
+| computing | sending | receiving | logs and jobs | disk | network and kernel | stolen | idle |
+|---|---|---|---|---|---|---|---|
+| 47% | 5.0% | 3.0% | 1.9% | 0.4% | 13% | 6.5% | 23% |
+
+A machine sent 11.6 packets a ms, or 10.6 MB/s. Moves took a median of 0.54 s, and one in ten over 1.3 s; 2 of 29 were called off. `computed_once` was 0.15.
+
+**Why the last were last.** The critical path waited for frames for 57% of the time, computed for 33%, and was stalled for 10%. It went round loops of reach 6 that the plan had cut.
+A machine's round trip is its host's doing, and lasts for minutes. No [priority](hedged-slices.md#wrong-guesses), [further departure](planning-for-bad-weather.md#more-departures-again) or [other cut on the second side](staggered-cuts.md) gets round that.
+What is left to try is to cut fewer such loops, and to give those that must be cut the machines with the shortest round trips.

@@ -252,8 +252,7 @@ Tick Pipeline::ticks_for_a_task(Tick tick, const RunView& view) const {
   const Tick end = tick < view.end ? std::min(view.end, block_end_.load()) : block_end_.load();
   const Tick wanted =
       std::max(kShortTask / cost, std::min(in_hand / 3, (turn > 0 ? kShortTask : kLongTask) / cost));
-  return std::max<Tick>(
-      std::min({std::max(wanted, cost < kShortTask ? round_end - tick : 0), in_hand, end - tick}), 1);
+  return std::max<Tick>(std::min({wanted, in_hand, end - tick}), 1);
 }
 
 void Pipeline::work(Task& task, const RunView& view) {

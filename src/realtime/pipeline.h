@@ -88,7 +88,6 @@ class Pipeline {
 
   // --- For the receiving thread.
   std::atomic<Tick> limit = 0;             // the first tick that may not begin
-  std::atomic<Tick> round_end = 0;         // no link is sent before it
   std::atomic<Tick> needed_from = 0;       // nobody waits for earlier ticks, which therefore give way
   std::atomic<Tick> logged_end = 0;        // earlier ticks are recomputed
   std::atomic<Tick> turn = 0;              // among the copies that give way
