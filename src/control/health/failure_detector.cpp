@@ -153,7 +153,13 @@ void FailureDetector::watch(NodeId node, const msg::Report& report, Tick due) {
                               .awaits_another = awaited_.size() > awaited_.count(node),
                               .slowdown = slowdown(node) / usual_slowdown_};
   for (const auto& [own, blocks] : report.copies) {
-    const NodeId twin = context_.placement.twin(own.module, node);
+    NodeId twin = context_.placement.twin(own.module, node);
+    // A guest that has taken its copy over, and logs it, must keep up as a keeper must.
+    for (const std::size_t slot : {0, 1}) {
+      if (twin == kNoNode && own.head_start == kMaxTick &&
+          context_.placement.computer(own.module, slot) == node)
+        twin = context_.placement.computer(own.module, 1 - slot);
+    }
     if (twin == kNoNode) continue;
     evidence.planned_load += context_.run->plan.work[own.module] / context_.run->nodes[node].threads;
     evidence.copies.push_back({{&own, entry.due, entry.meter.service_ms()}, sighting(own.module, twin)});

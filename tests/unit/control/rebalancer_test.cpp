@@ -207,6 +207,18 @@ TEST_F(RebalancerTest, AGuestThatFailsHandsTheCopiesOnAndASnapshotKeepsItsPlace)
   EXPECT_THAT(computing(), ElementsAre(1, 1, 2, 2));
 }
 
+TEST_F(RebalancerTest, ASlowGuestThatNoMoveRelievesHandsItsCopiesBack) {
+  machines[0].stolen = 0.7;
+  machines[2].memory = 1;
+  play(kLongEnough);
+  ASSERT_THAT(computing(), ElementsAre(1, 1, 3, 3));
+  machines[3].round_trip = 10 * kMillisecond;
+  machines[3].lag = 20;
+  play(8 * kSecond);
+  EXPECT_TRUE(detector.ever_slow(3));
+  EXPECT_EQ(computing().count(3), 0);
+}
+
 TEST_F(RebalancerTest, ANodeWithALongRoundTripGivesAllToOneSpare) {
   machines[1].round_trip = 2 * kMillisecond;
   EXPECT_THAT(play(kLongEnough), IsEmpty());
