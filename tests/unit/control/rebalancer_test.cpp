@@ -72,7 +72,10 @@ TEST_F(RebalancerTest, AModuleThatFitsNowhereIsNotHandedOn) {
 
 TEST_F(RebalancerTest, AMachineThatHasSlowedDownIsEmptiedAndNotUsedForRelief) {
   machines[0].slowness = 4;
-  play(2 * kSecond);
+  machines[3].lag = 100;
+  play(kSecond);
+  machines[3].lag = -8;
+  play(kSecond);
   EXPECT_EQ(computing().count(0), 0);
   play(100 * kSecond);
   work = {0.45, 0.45};
