@@ -164,8 +164,8 @@ An unpaced run weighed parts only by their share of its time, which has no floor
 
 ## Next
 
-0. A node that turns slow while all its copies are guests gets no verdict. With seed 1 of `--mode series` one such also got no move for 10 s, and why is not known. The branch `weather-slow-guests` has an untested mend for the verdict.
-1. Run five seeds of `bad_weather.py` in turn with 0.3.0. Then run the default at full size, and the levers `trust_twins`, `anchors` and `no_groups`. Delete those that lose, and `Pipeline::round_end`, which nothing sets any more.
+0. With seed 1 of `--mode series`, a node that turned slow while all its copies were guests got no move for 10 s, and why is not known. Guests now get the verdict too, with which that seed passes.
+1. Run five seeds of `bad_weather.py` in turn with 0.3.0. Then run the default at full size, and the levers `trust_twins`, `anchors` and `no_groups`. Delete those that lose.
 2. A loop that the plan itself cuts is not healed, and the plan's share of spares has never been varied on real machines.
 3. A machine that is too slow to compute could have a seat, which would free three spares.
 4. Which machines turn bad together is known only within a run.
