@@ -20,6 +20,13 @@ constexpr Nanos kDistrustDisk = 10 * kSecond;
 
 bool is_plain_chunk(const RepairUnit& unit) { return unit.kind == RepairUnit::Kind::kChunk && !unit.scraps; }
 
+// A snapshot that lacks a page may be ordered again, from a disk that has a whole one.
+bool is_needless(const Inventory& inventory, const RepairUnit& unit) {
+  return unit.kind == RepairUnit::Kind::kSnapshot
+             ? inventory.holding(unit.stream).has_whole_snapshot(unit.position)
+             : inventory.holds(unit);
+}
+
 }  // namespace
 
 void Fetcher::receive(RunId run, Order order) {
@@ -56,7 +63,8 @@ void Fetcher::poll() {
 void Fetcher::look() {
   step_ = Step::kOnDisk;
   index_.look(run_, [this](const Inventory& inventory) {
-    std::erase_if(transfers_, [&](const Transfer& transfer) { return inventory.holds(transfer.unit); });
+    std::erase_if(transfers_,
+                  [&](const Transfer& transfer) { return is_needless(inventory, transfer.unit); });
     seen_ = inventory;
     unseen_ = false;
     next();
@@ -66,7 +74,7 @@ void Fetcher::look() {
 void Fetcher::unroll() {
   while (!later_.empty() && transfers_.size() < kMostChunksAtOnce) {
     Transfer& row = later_.front();
-    if (!seen_.holds(row.unit)) transfers_.push_back({row.source, row.unit});
+    if (!is_needless(seen_, row.unit)) transfers_.push_back({row.source, row.unit});
     if (row.count-- > 1) {
       row.unit = row.unit_at(1);
     } else {

@@ -34,6 +34,26 @@ bool may_have_missed_a_founding(const Inventory& disk, const Inventory& newest) 
   return disk.setup >= 0 ? disk.setup < newest.setup : newest.setup > 0 && disk.bytes > 0;
 }
 
+// A disk that wrote its snapshot from an earlier checkpoint may have a whole one, though a page of the
+// others' is lost. Theirs are no copies then, and it takes their place.
+void pass_over_lost_snapshots(const RepairUnit& unit, const Disks& known, Disks& having) {
+  const auto is_whole = [&](const Disk* disk) {
+    return disk->inventory.holding(unit.stream).has_whole_snapshot(unit.position);
+  };
+  const auto is_nowhere = [&](Tick page) {
+    return std::ranges::none_of(known, [&](const Disk* disk) {
+      return disk->inventory.holds({Kind::kKeptPage, unit.stream, page});
+    });
+  };
+  if (std::ranges::none_of(having, is_whole)) return;
+  std::erase_if(having, [&](const Disk* disk) {
+    return std::ranges::any_of(
+        disk->inventory.holding(unit.stream).partial_snapshots, [&](const auto& partial) {
+          return partial.number == unit.position && std::ranges::any_of(partial.lacking, is_nowhere);
+        });
+  });
+}
+
 class Assessor {
  public:
   Assessor(RunId run, const std::vector<Disk>& disks, const Inventory& newest, bool member_retired)
@@ -189,6 +209,7 @@ class Assessor {
       if (disk->inventory.holds(unit)) having.push_back(disk);
       if (std::ranges::binary_search(disk->inventory.damaged, unit)) wanting.push_back(disk);
     }
+    if (unit.kind == Kind::kSnapshot) pass_over_lost_snapshots(unit, known, having);
     const Disk* source = having.empty() ? nullptr : having[unit.stream % having.size()];
     std::erase_if(having, [](const Disk* disk) { return disk->draining; });
     if (is_archived(with_archive_, unit)) return secure_archived(unit, homes, having, source);

@@ -36,6 +36,19 @@ TEST(Redundancy, MendsTheNewestPagesThoughAnOlderCheckpointIsWhole) {
   }
 }
 
+TEST(Redundancy, ASnapshotWhosePageIsLostIsNoCopyOfAWholeOne) {
+  std::vector<Disk> disks{disk_with("a", 0, {32, 64}), disk_with("b", 1, {32, 64})};
+  for (Disk& disk : disks) disk.inventory.holdings[0].snapshots = {0};
+  disks[1].inventory.holdings[0].partial_snapshots = {{0, {96}}};
+  const Assessment assessment = assess(1, disks, {});
+  EXPECT_EQ(assessment.verdict(), "only one good copy of a snapshot of module m");
+  ASSERT_EQ(assessment.orders.size(), 1);
+  const std::vector<Transfer>& transfers = assessment.orders.at("b").transfers;
+  ASSERT_EQ(transfers.size(), 1);
+  EXPECT_EQ(transfers[0].source, "a");
+  EXPECT_EQ(transfers[0].unit, (RepairUnit{RepairUnit::Kind::kSnapshot, 0, 0}));
+}
+
 TEST(Redundancy, OrdersNoPageThatNoDiskHas) {
   EXPECT_TRUE(assess(1, {disk_with("a", 0, {32}), disk_with("b", 1, {32})}, {}).orders.empty());
 }
