@@ -74,8 +74,10 @@ HWY_INLINE hn::Vec<Tag> load_entries(Tag tag, const void* table, const auto* ind
     std::memcpy(&value, static_cast<const double*>(table) + indices[lane], sizeof value);
     return value;
   };
-#if HWY_TARGET == HWY_SCALAR
-  return hn::Set(tag, entry(0));
+#if HWY_TARGET > HWY_SSE4
+  std::array<double, hn::MaxLanes(Tag())> values;
+  for (std::size_t lane = 0; lane < values.size(); ++lane) values[lane] = entry(lane);
+  return hn::LoadU(tag, values.data());
 #else
   if constexpr (hn::MaxLanes(Tag()) == 2) {
     return {_mm_set_pd(entry(1), entry(0))};

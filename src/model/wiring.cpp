@@ -34,7 +34,7 @@ std::vector<Link> links_of(const Model& model, const auto& divide) {
   auto last = links.begin();
   for (auto next = links.begin(); next != links.end(); ++last) {
     std::swap(*last, *next);
-    while (++next != links.end() && ends(*next) == ends(*last)) {
+    for (++next; next != links.end() && ends(*next) == ends(*last); ++next) {
       last->lookahead = std::min(last->lookahead, next->lookahead);
       last->reach = std::min(last->reach, next->reach);
       last->senders.insert(last->senders.end(), next->senders.begin(), next->senders.end());
