@@ -133,7 +133,7 @@ So the gain of 0.84 on Zen 3 and Ice Lake shrinks on the cores that the main job
 
 ## With the streamed kernel, hedges, head starts and the second policy
 
-Four sets of 36 machines in two hours were all Zen 4, with busy hosts, and on none did the full `lab` keep pace. So the share of late ticks says nothing here, and the question of what these changes gain on Zen 5 is open.
+Five sets of 36 machines in two hours were all Zen 4, or partly Zen 3 in the last, with busy hosts, and on none did the full `lab` keep pace. So the share of late ticks says nothing here, and the question of what these changes gain on Zen 5 is open.
 
 | set | build | ticks | s a second | cores | a module's tick, ms | round trip, ms | readable at p99.9, ms |
 |---|---|---|---|---|---|---|---|
@@ -146,8 +146,11 @@ Four sets of 36 machines in two hours were all Zen 4, with busy hosts, and on no
 | | the same with 120,000 neurons a module; 85% were late | 120,000 | 1.00 | 88 | 0.96 | 4.1 | 244 |
 | 6 | b2c404fe | 30,000; 90,000 | 1.32; 1.14 | 134; 126 | 1.50; 1.55 | 5.6; 4.8 | 233; 215 |
 | | 0.3.0 | 45,000 | 1.78 | 163 | 1.96 | 7.1 | 842 |
+| 7 | b2c404fe | 30,000 | 1.40 | 172 | 1.93 | 6.0 | 160 |
+| | with 60,000 neurons a module; 3.2% were late, by up to 63 ms | 90,000 | 1.00 | 58 | 0.54 | 2.5 | 140 |
+| | 0.3.0 with as many; 10.6% were late, by up to 129 ms | 90,000 | 1.00 | 64 | 0.68 | 3.8 | 511 |
 
-The rover's machine had 8 to 46% of its time stolen, and up to 41% of the samples were refused. The run of 90,000 ticks on set 6 equalled its replay in all 40 modules, and the others were not replayed. This is its table:
+The rover's machine had 1 to 46% of its time stolen, and up to 41% of the samples were refused. The run of 90,000 ticks on set 6 equalled its replay in all 40 modules, and the others were not replayed. This is its table:
 
 | | measured | the limit |
 |---|---|---|
@@ -169,4 +172,5 @@ A machine sent 11.6 packets a ms, or 10.6 MB/s. Moves took a median of 0.54 s, a
 
 **Why the last were last.** The critical path waited for frames for 57% of the time, computed for 33%, and was stalled for 10%. It went round loops of reach 6 that the plan had cut.
 A machine's round trip is its host's doing, and lasts for minutes. No [priority](hedged-slices.md#wrong-guesses), [further departure](planning-for-bad-weather.md#more-departures-again) or [other cut on the second side](staggered-cuts.md) gets round that.
+In the new run of 60,000 neurons, 98% of the late ticks waited for the input log, and 4.5% of the samples were refused against 0.3.0's 0.2%. Its rover lost 15% and that one 4%, but the moving of seats is new and has not been ruled out: `--arms seats_stay` would tell.
 What is left to try is to cut fewer such loops, and to give those that must be cut the machines with the shortest round trips.
