@@ -24,6 +24,23 @@ Only the chosen one of each row was built.
 10,000 adapting cells with 5 million `stdp` synapses got an actuator and a probe after 8 s. In single runs on a busy Ice Lake, 500 more ticks took 4.7 s and 107 MB, against an ordinary fork's 2.4 s and 45 MB. The spikes were the same.
 The first paced fork counted its dormant ticks as overruns, as if a late run had been resumed.
 
+## Wrong answers that a tester found
+
+The first tests changed one thing once, and compared with the parent. These needed two edits in a row, or an edit of something that had state. `tests/python/test_edited_fork_answers.py` has each.
+
+| What went wrong | Cause | Mend |
+|---|---|---|
+| a second edit lost all that was learnt since the first | the listed projection was hashed, and compared with the declared wiring's hash | a model that comes from an edit keeps its declared wirings |
+| a large projection that gained or lost a rule drew other weights | only static projections draw coarse weights | it lists its weights |
+| another rule lost a freeze, and changes under way | such a projection had no heir in the carried log | it has one, and the freeze acts again in the first tick |
+| a held sample kept the old gain, and missed a new rule or reset | the state has only the product, and the log had only samples under way | the log repeats the last sample, to act in the first tick. That needs no engine code, but reads the parent's whole log |
+| a shorter delay lost samples | they fell into dormant ticks | the last is held. Spikes are refused, since two of one source cannot fire in one tick |
+| feedback ended an own cell's refractory periods | its arrays were matched by their number | they are matched by role, and another kind of refractoriness is refused |
+| `lesions()` lacked a lasting lesion | an expired one was shortened to 0, which ends lesions | it is left out |
+| `reset(keep="v")` kept refractory periods | the countdown is stored in `v` | such cells go to `v_reset` |
+
+Not mended: after a change of rule, `reset(keep=None)` gives the listed weights and not the declared ones. That needs both in the model.
+
 ## What comes next
 
 - The record before the fork stays with the parent, and `report` counts the blank ticks.

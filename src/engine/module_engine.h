@@ -129,6 +129,10 @@ class ModuleEngine final : public Engine {
   bool brings_reset(const Intake& intake) const {
     return model_.takes_resets() && !intake.samples.back().empty();
   }
+  // The tick from which a sensor acts again after the last reset.
+  Tick resumption_of(const Sensor& sensor) const;
+  // Whether a sensor of rates holds its last sample again in the next tick to be opened.
+  bool resumes_rates() const;
   const Intake& follow_resets(const Intake& intake);
   void reset(const Reset& reset);
   void reset_cells(const Reset& reset);

@@ -18,6 +18,15 @@ std::vector<std::size_t> arrays_of(const std::string& variable, const CellGroup&
   return arrays;
 }
 
+// A built-in cell keeps its countdown in place of its potential.
+void end_refractory_periods(const CellGroup& group, CellState& state) {
+  for (std::uint32_t slot = group.slots.first; slot < group.slots.last; ++slot) {
+    if (!group.is_refractory(state, slot)) continue;
+    state.v()[slot] = *group.terms[Term::kReset].at(slot);
+    if (group.keeps_remainders) state.remainder(false)[slot] = 0;
+  }
+}
+
 }  // namespace
 
 void ModuleEngine::keep_beginning() {
@@ -29,6 +38,21 @@ void ModuleEngine::keep_beginning() {
   learnt_.append_to(first_learnt_);
 }
 
+Tick ModuleEngine::resumption_of(const Sensor& sensor) const {
+  const Tick reset_for = first_tick_ - model_.sensors.back().delay;
+  return std::max(first_tick_, reset_for + sensor.delay);
+}
+
+bool ModuleEngine::resumes_rates() const {
+  for (std::size_t index = 0; index < last_samples_.size(); ++index) {
+    const Sensor& sensor = model_.sensors[wiring_.sensors[index]];
+    if (sensor.kind == Sensor::Kind::kRate && !last_samples_[index].empty() &&
+        opened_ == resumption_of(sensor))
+      return true;
+  }
+  return false;
+}
+
 const Intake& ModuleEngine::follow_resets(const Intake& intake) {
   for (const Intervention& intervention : unpack_interventions(intake.samples.back())) {
     MYELIN_WELL_FORMED(intervention.reset && fault_in(intervention, model_).empty());
@@ -36,13 +60,12 @@ const Intake& ModuleEngine::follow_resets(const Intake& intake) {
   }
   // Samples for the ticks before the one that the reset was for are still under way, as spikes are. After
   // those a sensor holds its last again, since a tick that repeats it brings no values.
-  const Tick reset_for = first_tick_ - model_.sensors.back().delay;
   const Intake* heeded = &intake;
   for (std::size_t index = 0; index < wiring_.sensors.size(); ++index) {
     const Sensor& sensor = model_.sensors[wiring_.sensors[index]];
     const std::vector<float>& sample = intake.samples[index];
     if (sensor.holds() && !sample.empty()) last_samples_[index] = sample;
-    const Tick resumption = std::max(first_tick_, reset_for + sensor.delay);
+    const Tick resumption = resumption_of(sensor);
     if (sensor.takes_interventions() || opened_ > resumption) continue;
     if (std::exchange(heeded, &heeded_) == &intake) heeded_.samples = intake.samples;
     if (opened_ < resumption) heeded_.samples[index].clear();
@@ -85,7 +108,11 @@ void ModuleEngine::reset_cells(const Reset& reset) {
       std::copy_n(&first_cells_[array][group.slots.first - layout_.own_slots().first], group.slots.size(),
                   state_.array(array) + group.slots.first);
     }
-    if (!reset.kept.contains("v")) interventions_.follow_rest(population);
+    if (!reset.kept.contains("v")) {
+      interventions_.follow_rest(population);
+    } else if (!group.own && !is_source(group.cell)) {
+      end_refractory_periods(group, state_);
+    }
   }
 }
 

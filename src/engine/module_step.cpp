@@ -121,7 +121,7 @@ void ModuleEngine::relearn(const Intake& intake, std::span<const NeuronId> fired
 // With several steps they read the histories.
 bool ModuleEngine::may_overlap(const Intake& intake) const {
   return overlaps_usually() && !projection_changes_.delivers() && !source_sensors_.acts_on(intake.samples) &&
-         !interventions_.acts_on(intake.samples) && !brings_reset(intake);
+         !interventions_.acts_on(intake.samples) && !brings_reset(intake) && !resumes_rates();
 }
 
 const Intake& ModuleEngine::take_in(const Intake& intake) {

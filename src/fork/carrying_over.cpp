@@ -21,67 +21,139 @@ std::map<std::uint32_t, std::uint32_t> heirs_of(const Kinship::Origins& origins)
 }
 
 // The parent's inputs that have yet to act. Earlier lesions and changes of static weights are in the state,
-// but readers work those out from the log, so it gets them too, in dormant ticks.
+// but readers work those out from the log, so it gets them too, in dormant ticks. Held samples and freezes
+// act once more in the fork's first tick, since a new gain or rule has not had them.
 class CarriedInputs {
  public:
   CarriedInputs(const Setup& parent, const ModelEdit& edit)
       : parent_(parent.model),
         model_(edit.model),
+        kinship_(edit.kinship),
         at_(model_.carried.value().tick),
         first_(first_tick_of_edited_fork(parent, at_)),
         modules_(heirs_of(edit.kinship.modules)),
         projections_(heirs_of(edit.kinship.projections)),
         sensors_(heirs_of(edit.kinship.sensors)),
-        sealed_(model_.sensors.size(), first_) {}
+        sealed_(model_.sensors.size(), first_) {
+    for (const auto& [index, origin] : edit.with_other_rule) projections_[origin] = index;
+  }
 
+  // In the order of their ticks.
   void take(Input input) {
     const Sensor& former = parent_.sensors[input.sensor];
     const Tick acting = input.sample.tick + former.delay;
-    const auto sensor = sensors_.find(input.sensor);
-    if (input.late || sensor == sensors_.end()) return;
+    const auto found = sensors_.find(input.sensor);
+    if (input.late || found == sensors_.end()) return;
+    const std::uint32_t sensor = found->second;
+    const Tick now_acting = input.sample.tick + model_.sensors[sensor].delay;
     if (former.takes_interventions()) {
       for (Intervention& each : unpack_interventions(input.sample.values))
-        take(std::move(each), sensor->second, acting);
+        take(std::move(each), sensor, acting);
+    } else if (former.holds() && std::min(acting, now_acting) <= at_) {
+      held_[sensor] = std::move(input.sample.values);
     } else if (acting >= at_) {
-      const Tick to = input.sample.tick + 1;
-      seals.push_back(
-          {sensor->second, std::exchange(sealed_[sensor->second], to), to, {std::move(input.sample)}});
+      if (now_acting < at_)
+        throw InputError(fmt::format(
+            "sensor \"{}\" has spikes under way from tick {}, which its shorter delay would put before the "
+            "fork: keep the delay, or fork after a pause in its spikes",
+            former.name, input.sample.tick));
+      samples_.emplace_back(sensor, std::move(input.sample));
     }
   }
 
-  std::vector<entry::Seal> seals;
+  std::vector<entry::Seal> finish() {
+    for (auto& [sensor, values] : held_) seal(sensor, {acting_first(sensor), std::move(values)});
+    for (auto& [sensor, sample] : samples_) seal(sensor, std::move(sample));
+    for (const auto& [index, freeze] : freezes_) {
+      // With the same rule the state has it, and only a later edit needs it.
+      const Tick tick = kinship_.projections[index] ? first_ : acting_first(freeze.sensor);
+      seal({freeze.sensor, tick, freeze.intervention});
+    }
+    for (const Logged& each : interventions_) seal(each);
+    return std::move(seals_);
+  }
+
   std::set<std::uint32_t> changed;  // the parent's projections that interventions have acted on
 
  private:
+  struct Logged {
+    std::uint32_t sensor = 0;
+    Tick tick = 0;
+    Intervention intervention;
+  };
+
   void take(Intervention intervention, std::uint32_t sensor, Tick acting) {
-    bool is_read = intervention.kind == Intervention::Kind::kSilence;
-    if (std::optional<ProjectionChange>& change = intervention.change) {
-      if (acting < at_) changed.insert(change->projection);
-      if (!projections_.contains(change->projection)) return;
-      change->projection = projections_.at(change->projection);
-      is_read = !model_.projections[change->projection].learns();
-    }
     if (!intervention.reset) intervention.group.module = modules_.at(intervention.group.module);
+    bool is_read = intervention.kind == Intervention::Kind::kSilence;
+    if (intervention.change) {
+      ProjectionChange& change = *intervention.change;
+      if (acting < at_) changed.insert(change.projection);
+      if (!projections_.contains(change.projection)) return;
+      const std::uint32_t index = change.projection = projections_.at(change.projection);
+      const bool learns = model_.projections[index].learns();
+      // With another rule, its list has the changed weights.
+      is_read = !learns && kinship_.projections[index].has_value();
+      if (acting < at_ && learns && change.learning) {
+        freezes_.erase(index);
+        if (!*change.learning) freezes_[index] = {sensor, 0, freeze_of(intervention.group, index)};
+      }
+    }
     const Tick delay = model_.sensors[sensor].delay;
     const Tick tick = std::max(acting - delay, first_);
     // Only near the run's first tick can a longer delay make it act again.
     if (acting < at_ && (!is_read || tick + delay >= at_)) return;
-    if (std::optional<Tick>& duration = intervention.duration; duration && acting < at_)
-      duration = std::max<Tick>(*duration - (tick + delay - acting), 0);
-    if (const std::string fault = fault_in(intervention, model_); !fault.empty())
+    if (std::optional<Tick>& duration = intervention.duration; duration && *duration > 0 && acting < at_) {
+      *duration -= tick + delay - acting;
+      if (*duration <= 0) return;  // it is over, and a duration of 0 would end other lesions too
+    }
+    interventions_.push_back({sensor, tick, std::move(intervention)});
+  }
+
+  static Intervention freeze_of(const Group& targets, std::uint32_t projection) {
+    return {.kind = Intervention::Kind::kProjection,
+            .group = targets,
+            .change = ProjectionChange{.projection = projection, .learning = false}};
+  }
+
+  // The tick whose sample acts in the fork's first.
+  Tick acting_first(std::uint32_t index) const {
+    const Sensor& sensor = model_.sensors[index];
+    if (at_ - sensor.delay < first_)
+      throw InputError(fmt::format(
+          "the longer delay of \"{}\" reaches back before the run's first tick: fork at tick {} or later",
+          sensor.name, first_ + sensor.delay));
+    return at_ - sensor.delay;
+  }
+
+  void seal(std::uint32_t sensor, Sample sample) {
+    const Tick to = sample.tick + 1;
+    seals_.push_back({sensor, std::exchange(sealed_[sensor], to), to, {std::move(sample)}});
+  }
+  void seal(const Logged& logged) {
+    if (const std::string fault = fault_in(logged.intervention, model_); !fault.empty())
       throw InputError("an intervention that the parent has accepted does not fit the edited model: " +
                        fault);
-    seals.push_back({sensor, first_, first_, {{tick, pack_intervention(intervention, seals.size())}}});
+    seals_.push_back({logged.sensor,
+                      first_,
+                      first_,
+                      {{logged.tick, pack_intervention(logged.intervention, seals_.size())}}});
   }
 
   const Model& parent_;
   const Model& model_;
+  const Kinship& kinship_;
   const Tick at_;
   const Tick first_;
   const std::map<std::uint32_t, std::uint32_t> modules_;
-  const std::map<std::uint32_t, std::uint32_t> projections_;
+  std::map<std::uint32_t, std::uint32_t> projections_;
   const std::map<std::uint32_t, std::uint32_t> sensors_;
   std::vector<Tick> sealed_;
+  // All by index in the edited model.
+  std::map<std::uint32_t, std::vector<float>> held_;
+  std::vector<std::pair<std::uint32_t, Sample>> samples_;
+  std::map<std::uint32_t, Logged> freezes_;
+  std::vector<Logged> interventions_;
+  std::vector<entry::Seal> seals_;
 };
 
 [[noreturn]] void refuse_size(std::string_view what) {
@@ -188,16 +260,21 @@ std::vector<entry::Seal> carry_over(const RunFolder& parent, ModelEdit& edit, un
   const Tick at = edit.model.carried.value().tick;
   CarriedInputs inputs(*parent.setup(), edit);
   if (!former.sensors.empty()) {
-    const bool intervenes = std::ranges::any_of(former.sensors, &Sensor::takes_interventions);
-    InputReader reader(parent, intervenes ? 0 : std::max<Tick>(at - kMaxDelay, 0), at);
+    InputReader reader(parent, 0, at);
     while (std::optional<Input> input = reader.next()) inputs.take(std::move(*input));
   }
+  std::vector<entry::Seal> seals = inputs.finish();
   for (const auto& [index, origin] : edit.with_other_rule) {
-    if (former.projections[origin].learns() || inputs.changed.contains(origin))
+    const Projection& before = former.projections[origin];
+    // Only a projection without a rule may draw coarse weights.
+    const bool draws_others =
+        before.rule != Rule::kList && before.weight.kind != Distribution::Kind::kConstant &&
+        before.plasticity.has_value() != edit.model.projections[index].plasticity.has_value();
+    if (before.learns() || draws_others || inputs.changed.contains(origin))
       list_weights(parent, origin, edit.model, index, threads, listener);
   }
   carry_states(parent, edit, threads, memory, listener);
-  return std::move(inputs.seals);
+  return seals;
 }
 
 void begin_edited(const Setup& fork, const NodeDisks& disks, std::span<const entry::Seal> carried,

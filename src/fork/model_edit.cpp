@@ -158,7 +158,7 @@ class Comparison {
       return wirings;
     };
     const std::vector<Digest> former = parent_.carried ? parent_.carried->wirings : wirings_of(parent_);
-    carried_.wirings = wirings_of(model_);
+    if (carried_.wirings.empty()) carried_.wirings = wirings_of(model_);
     const auto key_in = [](const Model& model, const std::vector<Digest>& wirings, bool with_rule) {
       return [&model, &wirings, with_rule](std::uint32_t index) {
         const Projection& projection = model.projections[index];
@@ -254,7 +254,10 @@ ModelEdit compare_models(const Model& parent, Model edited, Tick at, Tick counte
   edited.seed = parent.seed;
   edited.reseedings = parent.reseedings;
   edited.parts.clear();
-  edited.carried = Carried{at, counted_from};
+  // One that comes from an earlier edit may list weights in place of the wiring that was declared.
+  Carried carried{at, counted_from};
+  if (edited.carried) carried.wirings = std::move(edited.carried->wirings);
+  edited.carried = std::move(carried);
   ModelEdit edit{std::move(edited)};
   Comparison comparison(parent, edit);
   comparison.take_modules();

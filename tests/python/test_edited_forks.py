@@ -149,13 +149,14 @@ def test_another_rule_keeps_the_weights_and_other_parameters_the_potentials(pare
         == "the traces of projection 2 (eye.rods to v1.plain)"
     )
     assert fork("faster", "frozen", brain("frozen", "rest")).fork.afresh == ""
-    for folder, tick in [("faster", AT), ("frozen", END)]:
+    # The parent's scale is under way at AT.
+    for folder, tick, scale in [("faster", AT, 1), ("frozen", END, 0.9)]:
         with myelin.connect(folder) as run:
             kept = run.synapses(2, at=tick)
             order = np.lexsort([kept.weight, kept.delay, kept.target, kept.source])
             own = np.lexsort([learnt.weight, learnt.delay, learnt.target, learnt.source])
             np.testing.assert_array_equal(kept.target[order], learnt.target[own])
-            np.testing.assert_allclose(kept.weight[order], learnt.weight[own], atol=1e-7)
+            np.testing.assert_allclose(kept.weight[order], scale * learnt.weight[own], atol=1e-7)
             np.testing.assert_allclose(next(iter(run.probes())).values[0][0], potentials, atol=0.5)
 
 

@@ -241,30 +241,38 @@ void OwnCells::take_over(const OwnCells& former, const CellState& from, NeuronRa
   const auto copy = [&](std::size_t source, std::size_t array) {
     std::copy_n(from.array(source) + slots.first, slots.size(), state.array(array) + slots.first);
   };
-  for (std::uint32_t variable = 0; variable < step_.variables; ++variable) {
-    const std::uint32_t source = former.index_of(cell_.variables[variable].name);
-    if (source >= former.step_.variables) continue;
+  const auto take = [&](std::uint32_t source, std::uint32_t variable) {
     const std::vector<std::size_t> sources = former.arrays_of(source);
     const std::vector<std::size_t> arrays = arrays_of(variable);
     copy(sources[0], arrays[0]);
-    if (arrays.size() == 1) continue;
+    if (arrays.size() == 1) return;
     std::fill_n(state.array(arrays[1]) + slots.first, slots.size(), 0);
     if (sources.size() > 1 && step_.is_wide == former.step_.is_wide) copy(sources[1], arrays[1]);
-  }
-  // What is left is for refractoriness and for input that is yet to be added.
-  const auto others = [](const equations::StepGraph& step) {
-    std::vector<std::size_t> arrays;
-    for (std::size_t array = 0; array < step.arrays(); ++array) {
-      const auto remainders = std::views::values(step.remainders);
-      if (array % step.state_size() >= step.variables && std::ranges::count(remainders, array) == 0)
-        arrays.push_back(array);
-    }
-    return arrays;
   };
-  const std::vector<std::size_t> sources = others(former.step_);
-  const std::vector<std::size_t> arrays = others(step_);
-  for (std::size_t index = 0; sources.size() == arrays.size() && index < arrays.size(); ++index)
-    copy(sources[index], arrays[index]);
+  for (std::uint32_t variable = 0; variable < step_.variables; ++variable) {
+    const std::uint32_t source = former.index_of(cell_.variables[variable].name);
+    if (source < former.step_.variables) take(source, variable);
+  }
+  // What is left is for refractoriness: a count and a flag, which their first values tell apart.
+  const auto others = [](const equations::StepGraph& step) {
+    std::map<float, std::uint32_t> variables;
+    for (std::uint32_t variable = step.variables; variable < step.state_size(); ++variable) {
+      if (std::ranges::count(std::views::values(step.remainders), variable) == 0)
+        variables[step.added[variable - step.variables]] = variable;
+    }
+    return variables;
+  };
+  const std::map<float, std::uint32_t> sources = others(former.step_);
+  if (sources.empty()) return;
+  for (const auto& [role, variable] : others(step_)) {
+    if (!sources.contains(role))
+      throw InputError(fmt::format(
+          "the cells of {}.{} are refractory in another way than in the parent, so that state cannot be "
+          "carried over: keep a period a period, and a condition a condition, and add no assignment that is "
+          "`unless refractory`",
+          module_.name, population_.name));
+    take(sources.at(role), variable);
+  }
 }
 
 void OwnCells::set(std::uint32_t variable, std::uint32_t slot, double value, CellState& state) {

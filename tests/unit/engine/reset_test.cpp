@@ -73,6 +73,31 @@ TEST(Reset, KeepsTheBitsOfStaticModules) {
   }
 }
 
+TEST(Reset, EndsARefractoryPeriodThoughItKeepsThePotential) {
+  const Model model = with_resets(seeded(
+      module("m") + population("p", 1, "IF_curr_exp", "i_offset = 2, tau_refrac = 50") + probe("m.p")));
+  Recording recording(model);
+  recording.plan = {{20, resetting({"v"})}};
+  while (recording.run.tick() < 20) recording.step();
+  EXPECT_EQ(recording.run.outputs()[0].probes.at(0), -65);
+  recording.step();
+  EXPECT_NEAR(recording.run.outputs()[0].probes.at(0), -65 + 40 * (1 - std::exp(-0.05)), 1e-3);
+}
+
+// The sources of the tick before would see the rates.
+TEST(Reset, LetsNoTickOverlapInWhichRatesAreHeldAgain) {
+  const Model model = with_resets(
+      seeded(module("m") + population("p", 3, "SpikeSourcePoisson") +
+             "[[sensor]]\nname = 's'\nto = 'm.p'\nkind = 'rate'\nchannels = 3\ndeadline = 0\ndelay = 4\n"));
+  Recording recording(model);
+  recording.plan = {{10, resetting({})}};
+  while (recording.run.tick() < 20) {
+    recording.step();
+    const Intake nothing{.samples = {{}, {}}};
+    EXPECT_EQ(recording.run.engine(0)->may_overlap(nothing), recording.run.tick() != 14);
+  }
+}
+
 TEST(Reset, IsRefusedWithItsCause) {
   const Model model = small_network("");
   EXPECT_EQ(fault_in(resetting({"weights", "v"}), model), "");
