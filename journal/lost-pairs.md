@@ -41,7 +41,8 @@ with the refill's code. The C++ client has no engine, and gets an error.
 - A header with new fields was landed after a check of one file, and broke a structured binding elsewhere.
 - My first tests lost the pair of an unpaced run within 0.3 s of its start, before the leader's first review has named any reserve. That gap is still there.
 - An unpaced rover drives again from the first tick after a resume, and met the dropped actuator values. That pair of options is now refused.
-- The repair at a local run's end writes each whole chunk that a module log still has, so one that was just dropped may return. That costs only room, and is not mended.
+- The repair at a local run's end wrote each whole chunk that a module log still had, so one that was just dropped could return. It now begins at `kept_from`.
+- Readers and the refiller took it that a digest confirms one chunk at most. In a fork of a lock-step run it may confirm many, and the one that was sought was overwritten without end.
 - A test that meant to slow the refill down set a speed which only the main simulation heeds. It now asserts that the reader waited for over 40 s.
 
 ## Measured
@@ -57,7 +58,7 @@ So that goal is not shown, and the script probably needs the slowed clock. A `la
 
 ## Next
 
-1. Measure those two. A fork should also take its parent's `--keep` by default and hand it to its scratch run.
+1. Measure those two. A fork should also take its parent's `--keep` by default.
 2. Forks that share their parent's chunks were not begun. A chunk's salt has the run's id, the fork reads and rewrites the whole input log twice, and its homes need not be the nodes that have the chunks.
 3. A paced run's reserve that is over 256 ticks behind, as after a burst, cannot go on. The refiller could give it the rest from the senders' record, and so also replace the command when all three are lost.
 4. The pause is mostly the recomputing of up to 4,096 ticks from the reserve's checkpoint. More checkpoints would shorten it, for a third more traffic each.

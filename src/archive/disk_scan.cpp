@@ -320,7 +320,8 @@ class DiskScan {
       Holding& holding = holdings_[module];
       if (holding.state.from <= confirmed) holding.reach = confirmed;
       holding.needed_pages = needed_pages(setup->options, tail, std::max(stored.progress().saved, confirmed));
-      note_leftovers(module, tail.start(), confirmed);
+      const Tick kept = kept_from(setup->options, stored.progress().saved);
+      note_leftovers(module, std::max(tail.start(), kept), confirmed);
       note_unwritten_snapshots(module, tail, confirmed);
     }
   }

@@ -214,6 +214,8 @@ void recompute(Parent& parent, const Model& model, const ForkArguments& argument
   options.no_default_snapshots = true;
   options.archive = arguments.options.archive;
   options.archive_replicated = arguments.options.archive_replicated;
+  // The fork also reads the chunk before its checkpoint's, which must not have to be recomputed.
+  if (arguments.options.keep > 0) options.keep = arguments.options.keep + 3 * kChunkTicks;
   options.wait = arguments.options.wait;
   options.name = arguments.options.name;
   options.model_name = arguments.options.model_name;

@@ -25,8 +25,8 @@ class DroppedRecord final : public DroppedTicks {
 
   std::optional<std::vector<Bytes>> approach(ModuleId module, Tick chunk,
                                              const std::set<ModuleId>& others) override {
-    if (const auto held = chunks_.find(module);
-        held != chunks_.end() && held->second.front()->from == chunk) {
+    const Chunks& own = chunks_[module];
+    if (const auto held = own.find(chunk); held != own.end()) {
       std::vector<Bytes> items(held->second.size());
       std::ranges::transform(held->second, items.begin(), &Block::record);
       return items;
@@ -42,6 +42,8 @@ class DroppedRecord final : public DroppedTicks {
   }
 
  private:
+  using Chunks = std::map<Tick, std::vector<BlockPtr>>;
+
   bool leads_to(ModuleId module, Tick chunk) const {
     return retracing_ && !retracing_->spent() && std::ranges::binary_search(parts_, module) &&
            chunk >= retracing_->next_chunk() && chunk + kChunkTicks <= reader_->progress().saved &&
@@ -77,10 +79,14 @@ class DroppedRecord final : public DroppedTicks {
       if (!piece) throw RunError("the nodes that answer have less of the input log than the run saved");
       retracing_->take(kLogStream, std::move(piece->items), piece->to);
     }
+    // One digest may confirm several chunks.
+    std::map<ModuleId, Chunks> fresh;
     for (std::vector<BlockPtr>& blocks : retracing_->advance(reader_->progress().saved, pool_).chunks) {
       const ModuleId module = blocks.front()->module;
-      if (wanted.contains(module) && blocks.front()->from >= sought_) chunks_[module] = std::move(blocks);
+      const Tick start = blocks.front()->from;
+      if (wanted.contains(module) && start >= sought_) fresh[module][start] = std::move(blocks);
     }
+    for (auto& [module, chunks] : fresh) chunks_[module] = std::move(chunks);
   }
 
   const RunFolder run_;
@@ -91,7 +97,7 @@ class DroppedRecord final : public DroppedTicks {
   std::vector<ModuleId> parts_;
   Tick sought_ = 0;  // the first chunk that was asked for
   std::optional<Retracing> retracing_;
-  std::map<ModuleId, std::vector<BlockPtr>> chunks_;  // the last of each
+  std::map<ModuleId, Chunks> chunks_;  // those of each that were confirmed last
 };
 
 }  // namespace

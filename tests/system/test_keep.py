@@ -47,9 +47,8 @@ def test_a_gathered_a_resumed_and_a_forked_run_read_like_it(myelin, whole):
         myelin("verify", f"fork{at}")
         assert first_ticks(f"fork{at}", at) == first_ticks(whole, at)
     assert chunks(myelin, f"fork{TICKS}") == {3}
-    myelin("resume", "run", "--ticks", TICKS + 2 * CHUNK)
-    # The repair at a local run's end writes any whole chunk that a module log still has.
-    assert chunks(myelin, "run") - {4} == {5} and first_ticks("run") == first_ticks(whole)
+    myelin("resume", "run", "--ticks", TICKS + CHUNK)
+    assert chunks(myelin, "run") == {4} and first_ticks("run") == first_ticks(whole)
 
 
 @pytest.mark.parametrize(

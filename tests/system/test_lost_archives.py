@@ -61,9 +61,12 @@ def test_copies_of_a_folder_go_on_in_parts_of_the_archive_of_their_own(myelin, s
     myelin(*start, "--ticks", 1000)
     shutil.copytree(myelin.folder / "run", myelin.folder / "copy")
     of_the_original = until_archived(myelin, "run", "resume", "run")
+    digest = myelin.digest("run")
     share.rename(myelin.folder / "unmounted")
     myelin("resume", "copy", "--ticks", 1500)
     (myelin.folder / "unmounted").rename(share)
     until_archived(myelin, "copy", "resume", "copy")
+    myelin("verify", "run")
+    assert myelin.digest("run") == digest
     shutil.rmtree(*share.glob(f"*/{of_the_original}"))
     myelin("verify", "copy")

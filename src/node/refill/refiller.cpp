@@ -132,15 +132,18 @@ void Refiller::poll() {
 }
 
 void Refiller::keep(Retracing::Yield yield) {
+  std::set<ModuleId> renewed;  // one digest may confirm several chunks
   for (const std::vector<BlockPtr>& blocks : yield.chunks) {
     const ModuleId module = blocks.front()->module;
     const Tick start = blocks.front()->from;
     if (!wants_.contains(module) && !lacking_senders_.contains(module) &&
         !chunks_.contains({module, start - kChunkTicks}))
       continue;
-    std::erase_if(chunks_, [&](const auto& held) {
-      return held.first.first == module && held.first.second != start - kChunkTicks;
-    });
+    if (renewed.insert(module).second) {
+      std::erase_if(chunks_, [&](const auto& held) {
+        return held.first.first == module && held.first.second != start - kChunkTicks;
+      });
+    }
     std::vector<Bytes>& items = chunks_[{module, start}];
     for (const BlockPtr& block : blocks) items.push_back(block->record);
   }

@@ -157,11 +157,25 @@ def test_ticks_that_differ_from_the_saved_digests_are_not_stored(cli):
     assert not any(cli.folder.glob("run/nodes/*/*/module-log/kept-*"))
 
 
-def test_a_record_is_recomputed_though_a_reserve_had_the_state(cli):
+@pytest.mark.parametrize(
+    ("lists", "news"),
+    [
+        pytest.param("", "the nodes have found or recomputed module m", id="by_the_nodes"),
+        # The nodes decline a module with synapse lists.
+        pytest.param(
+            listed("m", "m", [[0, 1, 0.5, 20], [2, 3, 0.5, 25]]),
+            "this command recomputes",
+            id="by_the_command",
+            marks=pytest.mark.race,
+        ),
+    ],
+)
+def test_a_record_is_recomputed_though_a_reserve_had_the_state(cli, lists, news):
     lab = Lab(cli, 6).start()
     # A run has reserves only with so many neurons.
     cli.write(
         placed("m", (3, 4), cells("p", 50, "IF_curr_exp", i_offset=1.5), cells("idle", 26_000, "IF_curr_exp"))
+        + lists
     )
     command = cli.start("run", "model.toml", "--out", "run", "--ticks", ENDLESS, *ON_CLUSTER)
     cli.wait_for_saved("run", 0)
@@ -172,7 +186,7 @@ def test_a_record_is_recomputed_though_a_reserve_had_the_state(cli):
         lab.lose_disk(index)
     cli.wait_for_saved("run", lost_at + 1500)
     lab.start(3, 4)
-    command.wait_for("the nodes have found or recomputed module m")
+    command.wait_for(news)
     await_verified(cli, "run")
     cli("stop", "run")
     assert "failed with" not in command.wait(1)
