@@ -354,10 +354,20 @@ entry::Place repair_placement(const RunContext& context, const FailureDetector& 
            holders[1] == Holder{homes[1], context.run->options.copies == 2} && !doubted[homes[0]] &&
            !doubted[homes[1]] && context.run->domains.apart(homes[0], homes[1]);
   };
+  // Holders that restart within the time-out are not doubted, though their disks may be empty.
+  const auto needs_reserve = [&](ModuleId module) {
+    const auto is_empty = [&](const Holder& holder) {
+      const CopyStatus* status = detector.status(module, holder.node);
+      return status != nullptr && !status->unread && status->held <= context.run->options.first_tick &&
+             !is_near_saved(context, *status);
+    };
+    return context.running() && context.placement.reserve(module) != kNoNode &&
+           std::ranges::all_of(context.placement.holders[module], is_empty);
+  };
   std::optional<PlacementRepair> repair;
   entry::Place place;
   for (ModuleId module = 0; module < context.placement.holders.size(); ++module) {
-    if (is_settled(module)) continue;
+    if (is_settled(module) && !needs_reserve(module)) continue;
     if (!repair) repair.emplace(context, detector);
     std::vector<Holder> holders = repair->mend(module);
     if (holders != context.placement.holders[module]) place.moves.push_back({module, std::move(holders)});
