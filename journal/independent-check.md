@@ -477,3 +477,16 @@ alone, as both holders, or all at once. Six runs ended at the first finding belo
 
 Not tried: separate machines, full sizes, full disks, partitions on real sockets, sanitizers, and `tests/faults`.
 Every script was repeated at 5d4b688, with 7 cluster runs and 680 seeds. After the last change, 8d5e462, 3 more runs and 130 seeds passed.
+
+## Three testers of 73da02f0
+
+Each was a model that had written none of it, with about 30 minutes on three cores.
+
+| part | held | found |
+|---|---|---|
+| moves, relays and hedges | 13 paced runs with faults and 100 moves by the controller, and 39 in lock-step, equalled their replays | after a reset, a held rate acted a tick early on several threads |
+| resets, edited forks and kernels | 8 models against Brian2, 24 against closed forms, 19 on several instruction sets and thread counts, and 16 stored runs of 0.3.0 | eight things that edited forks or resets forgot |
+| lost pairs and `--keep` | 12 storms that lost both holders; no wrong spike, and no lost sample | two endless recomputings, a reserve that was not called, a fork that filled the disk, and a backup that passed for sound |
+
+All are mended or refused, but the backup and the weights that `reset(keep=None)` gives after a rule was edited, which are in the known issues. No tester has seen the mends.
+None confirmed that hedges fired or that frames went through relays. Not tried: unsynced writes lost on spare disks, cut links during a move or a refill, and both keepers down while both guests have only head starts.
