@@ -41,9 +41,8 @@ void pass_over_lost_snapshots(const RepairUnit& unit, const Disks& known, Disks&
     return disk->inventory.holding(unit.stream).has_whole_snapshot(unit.position);
   };
   const auto is_nowhere = [&](Tick page) {
-    return std::ranges::none_of(known, [&](const Disk* disk) {
-      return disk->inventory.holds({Kind::kKeptPage, unit.stream, page});
-    });
+    return std::ranges::none_of(
+        known, [&](const Disk* disk) { return disk->inventory.holds({Kind::kKeptPage, unit.stream, page}); });
   };
   if (std::ranges::none_of(having, is_whole)) return;
   std::erase_if(having, [&](const Disk* disk) {
