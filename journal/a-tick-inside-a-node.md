@@ -34,6 +34,7 @@ Prototypes of `region`'s delivery took turns on seven threads of each machine. A
 
 In the engine, with the two kernels taking ticks in turn, a whole tick of `region` took 0.90 at first. It took 0.875 and then 0.86 once the compiler kept the queue's pointers and its total in registers, and 0.85 with a queue of 2,048 events for 1,024.
 Fetching half as much of the cells' state meanwhile gave 0.845; none was as good in a module alone, and worse among five. On Ice Lake a tick takes 0.88.
+On Zen 4 it takes 0.93, from 0.90 on busy cores to 1.0 on free ones, though the prototype gained a fifth there too. Other shuffles, lags and queues changed that by under 2%.
 AVX2 keeps the old loop: its decoding alone is nearly four instructions for an event.
 
 ## Wrong guesses
