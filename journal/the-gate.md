@@ -109,3 +109,8 @@ Most of `test_archive.py` counts on a run lasting long enough for chunks to move
 
 `.ci/run` at 55f4a297 passed on an idle machine in 1,833 s. Beside 16 busy loops and builds, at loads of 50 to 100, it took 44 minutes and failed two of 1,861 tests in Python. Both were the tests' own faults, and are mended:
 one looked for a save by its bytes and found a timing of the same value, and one's sensor was held up by its output pipe. So a pass under that load is not shown yet.
+
+## A second run of `make test-races`
+
+At 38edbadf, beside the gate at a load of up to 96: 287 passed, 10 failed as expected, 5 passed unexpectedly, and `run_ends_well_without_a_modules_record` missed its trigger. Two could not be set up.
+`paused_leader_holds_readers_for_over_a_second` found the machine too busy. `slow_verdict_keeps_two_zones_apart_beside_a_cut_link` got no verdict for its slow node, as in the first run, so the cause that was guessed then is in doubt. It is not traced yet.
