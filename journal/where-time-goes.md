@@ -174,3 +174,10 @@ A machine sent 11.6 packets a ms, or 10.6 MB/s. Moves took a median of 0.54 s, a
 A machine's round trip is its host's doing, and lasts for minutes. No [priority](hedged-slices.md#wrong-guesses), [further departure](planning-for-bad-weather.md#more-departures-again) or [other cut on the second side](staggered-cuts.md) gets round that.
 In the new run of 60,000 neurons, 98% of the late ticks waited for the input log, and 4.5% of the samples were refused against 0.3.0's 0.2%. Its rover lost 15% and that one 4%, but the moving of seats is new and has not been ruled out: `--arms seats_stay` would tell.
 What is left to try is to cut fewer such loops, and to give those that must be cut the machines with the shortest round trips.
+
+## The third questions for separate machines
+
+7. On machines that keep pace, how many ticks are late with the second policy, and what are the remaining spells made of?
+8. Which of the controller's levers gain, and do moving seats cost samples?
+9. What do a lost machine, a burst, learning and the uneven anatomies cost today?
+10. What does each cut of the traffic, and a plan with fewer cut loops, gain there?
