@@ -11,6 +11,7 @@ void BandInput::add(const Bundle& bundle, std::span<const InputChannels::Origin>
     for (const auto [history, reach] : origins) {
       MYELIN_CHECK(bundle.min_delay + lag >= reach);
       history->keep(reach, bundle.min_delay + bundle.delays() - 1 + lag);
+      history->cut_at(bundle.sources);
       inflow.histories.push_back(history);
     }
   }
@@ -62,6 +63,7 @@ bool BandInput::comes_last(const Channel& channel) const {
 }
 
 void BandInput::plan_channels() {
+  taps_.clear();
   feeds_.clear();
   channels_.clear();
   waiting_.clear();
@@ -88,8 +90,12 @@ void BandInput::plan_channels() {
                             counter,
                             bundle.delay_draw,
                             &waiting};
-    for (const History* history : inflow.histories)
-      feeds_.push_back({history, bundle.min_delay + inflow.lag, strip});
+    for (const History* history : inflow.histories) {
+      const Tap tap{history, bundle.min_delay + inflow.lag};
+      const std::uint32_t index = std::ranges::find(taps_, tap) - taps_.begin();
+      if (index == taps_.size()) taps_.push_back(tap);
+      feeds_.push_back({index, history->cuts_of(bundle.sources), strip});
+    }
   }
   std::ranges::stable_sort(feeds_, {}, [](const Feed& feed) { return feed.strip.waiting; });
   for (Channel& channel : channels_) channel.comes_last = comes_last(channel);
@@ -121,12 +127,17 @@ void BandInput::admit(Step first, std::uint32_t steps, Step ago) {
   if (leaves_cache_) prefetch_index();
   thread_local std::vector<Arrival> room;
   if (room.size() < feeds_.size() * steps) room.resize(feeds_.size() * steps);
+  thread_local std::vector<CutSpikes> tapped;
+  tapped.clear();
+  for (const auto [history, age] : taps_) {
+    for (Step due = first; due < first + steps; ++due) tapped.push_back(history->cut_spikes_at(due - age));
+  }
   // With no branch on what they find, the searches overlap.
   std::size_t found = 0;
-  for (const auto& [history, age, strip] : feeds_) {
+  for (const auto& [tap, cuts, strip] : feeds_) {
     if (ago >= strip.rows_per_source * strip.waits) continue;
-    for (Step due = first; due < first + steps; ++due) {
-      room[found] = {&strip, spikes_among(history->at(due - age), strip.sources), due};
+    for (std::uint32_t step = 0; step < steps; ++step) {
+      room[found] = {&strip, tapped[tap * steps + step].among(strip.sources, cuts), first + step};
       found += room[found].spikes.empty() ? 0 : 1;
     }
   }

@@ -57,9 +57,14 @@ class alignas(kCacheLine) BandInput {
     std::vector<WaitingSynapses*> waiting;
     bool comes_last = false;  // of its sign, in populations that can add it themselves
   };
-  struct Feed {
+  struct Tap {
     const History* history;
     Step age;  // of a spike when it is first due
+    bool operator==(const Tap&) const = default;
+  };
+  struct Feed {
+    std::uint32_t tap;
+    NeuronRange cuts;  // of its sources, in that history
     BandedStrip strip;
   };
 
@@ -81,6 +86,7 @@ class alignas(kCacheLine) BandInput {
   std::vector<Inflow> inflows_;
   std::vector<Channel> channels_;
   std::deque<WaitingSynapses> waiting_;
+  std::vector<Tap> taps_;
   std::vector<Feed> feeds_;
   Step next_step_ = 0;
   std::optional<std::uint64_t> events_ahead_;  // if it has begun on that one,

@@ -15,6 +15,36 @@ void History::put_tick(Tick sent, const std::vector<NeuronId>& spikes, std::uint
     const std::uint32_t step = target_step(step_of(spike, sender_steps), sender_steps, steps);
     steps_[place_of(sent * steps + step)].push_back(neuron_of(spike, sender_steps));
   }
+  for (std::uint32_t step = 0; step < steps && !edges_.empty(); ++step) cut(place_of(sent * steps + step));
+}
+
+void History::load(std::vector<std::vector<NeuronId>> steps) {
+  steps_ = std::move(steps);
+  last_active_ = kUnknown;
+  for (std::size_t place = 0; place < steps_.size() && !edges_.empty(); ++place) cut(place);
+}
+
+void History::cut_at(NeuronRange neurons) {
+  for (const NeuronId edge : {neurons.first, neurons.last}) {
+    const auto place = std::ranges::lower_bound(edges_, edge);
+    if (place == edges_.end() || *place != edge) edges_.insert(place, edge);
+  }
+}
+
+NeuronRange History::cuts_of(NeuronRange neurons) const {
+  const auto place = [this](NeuronId edge) -> std::uint32_t {
+    return std::ranges::lower_bound(edges_, edge) - edges_.begin();
+  };
+  return {place(neurons.first), place(neurons.last)};
+}
+
+void History::cut(std::size_t place) {
+  if (!is_worth_cutting(place)) return;
+  cuts_.resize(steps_.size());
+  cuts_[place].resize(edges_.size());
+  const std::span<const NeuronId> spikes = steps_[place];
+  for (std::size_t edge = 0; edge < edges_.size(); ++edge)
+    cuts_[place][edge] = spikes_among(spikes, {0, edges_[edge]}).size();
 }
 
 }  // namespace myelin::engine

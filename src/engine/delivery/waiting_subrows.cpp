@@ -26,6 +26,7 @@ std::uint32_t columns_in_use(const std::uint8_t* square, std::size_t stride) {
 }
 
 // It leaves the square zero. Interleaving its halves four times transposes it.
+template <bool kJoins>
 void move_transposed(std::uint8_t* square, std::size_t stride, WaitingSubrows::Sizes* columns) {
   __m128i rows[5][kTile];
 #pragma GCC unroll 16
@@ -42,7 +43,8 @@ void move_transposed(std::uint8_t* square, std::size_t stride, WaitingSubrows::S
     }
   }
 #pragma GCC unroll 16
-  for (std::size_t row = 0; row < kTile; ++row) store_bytes(rows[4][row], columns[row].data());
+  for (std::size_t row = 0; row < kTile; ++row)
+    store_bytes(kJoins ? rows[4][row] | load_bytes(columns[row].data()) : rows[4][row], columns[row].data());
 }
 
 std::uint8_t* zeroed_stage(std::size_t bytes) {
@@ -55,9 +57,19 @@ std::uint8_t* zeroed_stage(std::size_t bytes) {
 
 WaitingSubrows::Writer::Writer(WaitingSubrows& waiting, Step first)
     : waiting_(waiting),
+      round_(first),
       first_(first),
       stride_(waiting.span_ + kTile),
-      staged_(zeroed_stage(kTile * stride_)) {}
+      staged_(zeroed_stage(kTile * stride_)),
+      lanes_(waiting.open_lanes_) {
+  if (lanes_ == 0) return;
+  const std::uint32_t age = static_cast<std::uint32_t>(first) - waiting.lives_[waiting.newest()].first;
+  if (age <= kOpenSteps) {
+    first_ -= age;
+  } else {
+    lanes_ = waiting.open_lanes_ = 0;
+  }
+}
 
 void WaitingSubrows::Writer::add(std::span<const std::uint8_t> entries, const Quad& counter, Step due) {
   const std::uint32_t delays = entries.size() - 1;
@@ -96,23 +108,39 @@ void WaitingSubrows::Writer::close_lane(Quad counter, Step due, std::uint32_t de
 }
 
 void WaitingSubrows::Writer::flush() {
-  if (std::exchange(lanes_, 0) == 0) return;
+  const std::uint32_t before = waiting_.open_lanes_;
   // Most delays of a long tail have no synapse.
   std::uint32_t steps = round_up(std::exchange(steps_, 0), kTile);
   for (std::uint32_t used = 0; used == 0 && steps > 0; steps += used)
     used = columns_in_use(staged_ + (steps -= kTile), stride_);
-  if (steps == 0) return;
-  const std::size_t tile = waiting_.new_tile();
-  waiting_.lives_[tile] = {static_cast<std::uint32_t>(first_), steps};
-  std::ranges::copy(counters_, &waiting_.counters_[tile * kTile]);
-  for (std::uint32_t step = 0; step < steps; step += kTile)
-    move_transposed(staged_ + step, stride_, &waiting_.sizes_[tile * waiting_.span_ + step]);
+  if (steps == 0) {
+    lanes_ = before;
+    return;
+  }
+  before == 0 ? waiting_.add_tile(first_) : waiting_.reopen(round_);
+  const std::size_t tile = waiting_.newest();
+  std::uint32_t& written = waiting_.lives_[tile].steps;
+  std::copy(counters_.data() + before, counters_.data() + lanes_, &waiting_.counters_[tile * kTile + before]);
+  for (std::uint32_t step = 0; step < steps; step += kTile) {
+    (step < written ? move_transposed<true>
+                    : move_transposed<false>)(staged_ + step, stride_, &waiting_.sizes_[tile * waiting_.span_ + step]);
+  }
+  written = std::max(written, steps);
+  waiting_.open_lanes_ = lanes_ %= kTile;
+  if (lanes_ == 0) first_ = round_;
 }
 
-std::size_t WaitingSubrows::new_tile() {
+void WaitingSubrows::add_tile(Step first) {
   if (count_ == lives_.size()) make_room(count_ + count_ / 4 + 2);
-  peak_ = std::max(peak_, count_ + 1);
-  return (head_ + count_++) % lives_.size();
+  peak_ = std::max(peak_, ++count_);
+  lives_[newest()] = {static_cast<std::uint32_t>(first), 0};
+}
+
+// Its earlier lanes may have been summed ahead for the round's first step.
+void WaitingSubrows::reopen(Step step) {
+  if (step >= summed_before_ || summed_ < count_) return;
+  --summed_;
+  sizes_[newest() * span_ + (static_cast<std::uint32_t>(step) - lives_[newest()].first)] = {};
 }
 
 void WaitingSubrows::make_room(std::size_t tiles) {
@@ -130,6 +158,7 @@ void WaitingSubrows::drop_before(Step step) {
   for (; count_ > 0 && static_cast<std::uint32_t>(step) - lives_[head_].first >= lives_[head_].steps;
        --count_)
     head_ = head_ + 1 == lives_.size() ? 0 : head_ + 1;
+  if (count_ == 0) open_lanes_ = 0;
   summed_ = count_;
   if (std::exchange(summed_before_, step) == step) return;
   // A ring that a burst has grown would go round through memory that is not in cache.

@@ -1,7 +1,8 @@
 // The spikes that are under way to one band, with how many synapses each has for every coming step.
 //
 // A bundle's table has a source's delays side by side, but a step needs one delay of every spike. So spikes
-// are gathered in *tiles* of 16, whose sizes are transposed.
+// are gathered in *tiles* of 16, whose sizes are transposed. The newest tile stays open for some rounds, or few
+// spikes with long delays would leave hundreds of them nearly empty.
 // See journal/tiles-of-spikes.md.
 #pragma once
 
@@ -45,16 +46,17 @@ class WaitingSubrows {
     void close_lane(Quad counter, Step due, std::uint32_t delays);
 
     WaitingSubrows& waiting_;
-    Step first_;
+    const Step round_;  // its first step
+    Step first_;        // of the present tile
     std::size_t stride_;
     std::uint8_t* staged_;  // sizes by lane and step, which are zero between tiles
-    std::array<Quad, kTile> counters_{};
-    std::uint32_t lanes_ = 0;
+    std::array<Quad, kTile> counters_;
+    std::uint32_t lanes_;
     std::uint32_t steps_ = 0;
   };
 
   // While there is no tile: the most steps from the start of a round to the end of its spikes' delays.
-  void span(std::uint32_t steps) { span_ = std::max<std::uint32_t>(span_, round_up(steps, kTile)); }
+  void span(std::uint32_t steps) { span_ = std::max<std::uint32_t>(span_, round_up(steps + kOpenSteps, kTile)); }
   bool has(Step step) const { return count_ > (step < summed_before_ ? summed_ : 0); }
   // The tiles that are left then count as summed up to that step.
   void drop_before(Step step);
@@ -79,12 +81,16 @@ class WaitingSubrows {
   void prefetch_sizes(Step first, std::uint32_t steps, Burst& burst) const;
 
  private:
+  static constexpr std::uint32_t kOpenSteps = 16;
+
   struct Life {
     std::uint32_t first;
     std::uint32_t steps;
   };
 
-  std::size_t new_tile();
+  std::size_t newest() const { return head_ + count_ - (head_ + count_ > lives_.size() ? lives_.size() : 0) - 1; }
+  void add_tile(Step first);
+  void reopen(Step step);
   void make_room(std::size_t tiles);
 
   // A ring of tiles, oldest first.
@@ -95,6 +101,7 @@ class WaitingSubrows {
   std::uint32_t count_ = 0;
   std::uint32_t peak_ = 0;  // of the count, lately
   std::uint32_t span_ = 0;
+  std::uint32_t open_lanes_ = 0;  // that the newest has, unless it is closed
   // So many of the oldest are summed up to that step.
   std::uint32_t summed_ = 0;
   Step summed_before_ = 0;
