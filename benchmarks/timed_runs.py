@@ -18,6 +18,7 @@ from program import BenchmarkError, Program
 class Cost:
     seconds: float
     peak_mb: float  # of the largest process
+    cpu_seconds: float
 
 
 def measure(command: list[str], isa: str = "") -> Cost:
@@ -31,7 +32,9 @@ def measure(command: list[str], isa: str = "") -> Cost:
         if process.returncode != 0:
             log.seek(0)
             raise BenchmarkError(f"{' '.join(command)} exited with status {process.returncode}\n{log.read()}")
-        return Cost(time.perf_counter() - began, usage.ru_maxrss * 1024 / 1e6)
+        return Cost(
+            time.perf_counter() - began, usage.ru_maxrss * 1024 / 1e6, usage.ru_utime + usage.ru_stime
+        )
 
 
 @dataclass(frozen=True)

@@ -65,7 +65,7 @@ class History {
   // No later step has a spike. A tick that opens may read this while the one before is put.
   Step last_active() const { return std::atomic_ref(last_active_).load(std::memory_order_relaxed); }
 
-  void load(std::vector<std::vector<NeuronId>> steps) ;
+  void load(std::vector<std::vector<NeuronId>> steps);
   const std::vector<std::vector<NeuronId>>& steps() const { return steps_; }
 
  private:
@@ -76,7 +76,9 @@ class History {
   }
 
   // Few spikes are soon searched, and the cuts then never take much more memory than they do.
-  bool is_worth_cutting(std::size_t place) const { return steps_[place].size() >= std::max<std::size_t>(edges_.size() / 2, 64); }
+  bool is_worth_cutting(std::size_t place) const {
+    return steps_[place].size() >= std::max<std::size_t>(edges_.size() / 2, 64);
+  }
   void cut(std::size_t place);
 
   // A delay before tick 0 gives a step below it. Checkpoints hold the ring as it lies, so the 512 must stay.

@@ -122,8 +122,9 @@ void WaitingSubrows::Writer::flush() {
   std::uint32_t& written = waiting_.lives_[tile].steps;
   std::copy(counters_.data() + before, counters_.data() + lanes_, &waiting_.counters_[tile * kTile + before]);
   for (std::uint32_t step = 0; step < steps; step += kTile) {
-    (step < written ? move_transposed<true>
-                    : move_transposed<false>)(staged_ + step, stride_, &waiting_.sizes_[tile * waiting_.span_ + step]);
+    (step < written
+         ? move_transposed<true>
+         : move_transposed<false>)(staged_ + step, stride_, &waiting_.sizes_[tile * waiting_.span_ + step]);
   }
   written = std::max(written, steps);
   waiting_.open_lanes_ = lanes_ %= kTile;

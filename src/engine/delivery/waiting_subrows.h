@@ -1,9 +1,8 @@
 // The spikes that are under way to one band, with how many synapses each has for every coming step.
 //
 // A bundle's table has a source's delays side by side, but a step needs one delay of every spike. So spikes
-// are gathered in *tiles* of 16, whose sizes are transposed. The newest tile stays open for some rounds, or few
-// spikes with long delays would leave hundreds of them nearly empty.
-// See journal/tiles-of-spikes.md.
+// are gathered in *tiles* of 16, whose sizes are transposed. The newest tile stays open for some rounds, or
+// few spikes with long delays would leave hundreds of them nearly empty. See journal/tiles-of-spikes.md.
 #pragma once
 
 #include <span>
@@ -56,7 +55,9 @@ class WaitingSubrows {
   };
 
   // While there is no tile: the most steps from the start of a round to the end of its spikes' delays.
-  void span(std::uint32_t steps) { span_ = std::max<std::uint32_t>(span_, round_up(steps + kOpenSteps, kTile)); }
+  void span(std::uint32_t steps) {
+    span_ = std::max<std::uint32_t>(span_, round_up(steps + kOpenSteps, kTile));
+  }
   bool has(Step step) const { return count_ > (step < summed_before_ ? summed_ : 0); }
   // The tiles that are left then count as summed up to that step.
   void drop_before(Step step);
@@ -88,7 +89,9 @@ class WaitingSubrows {
     std::uint32_t steps;
   };
 
-  std::size_t newest() const { return head_ + count_ - (head_ + count_ > lives_.size() ? lives_.size() : 0) - 1; }
+  std::size_t newest() const {
+    return head_ + count_ - (head_ + count_ > lives_.size() ? lives_.size() : 0) - 1;
+  }
   void add_tile(Step first);
   void reopen(Step step);
   void make_room(std::size_t tiles);

@@ -67,13 +67,15 @@ TEST(Rounds, OfRedrawnSynapsesGiveTheSpikesOfTheirListInSingleSteps) {
 
 // About as many in a step as it takes for the history to cut them by their sources, so only some steps are.
 TEST(BandedSynapses, FindTheirSourcesAmongManySpikes) {
-  const std::string cells = "step = 0.1\n" + module("far") + population("s", 1600, "SpikeSourcePoisson", "rate = 400") +
-                            module("m") + population("s", 1600, "SpikeSourcePoisson", "rate = 400") +
-                            integrator("a", 300) + probe("m.a");
+  const std::string cells = "step = 0.1\n" + module("far") +
+                            population("s", 1600, "SpikeSourcePoisson", "rate = 400") + module("m") +
+                            population("s", 1600, "SpikeSourcePoisson", "rate = 400") + integrator("a", 300) +
+                            probe("m.a");
   std::string drawn = cells;
   std::string as_lists = cells;
   const std::array sources = {"m.s", "m.s[0:700]", "m.s[500:501]", "far.s[1:1599]", "far.s[700:1600]"};
-  for (const char* from : sources) drawn += projection(from, "m.a", "{fixed_outdegree = 4}", 0.125, "{uniform = [1, 1.3]}");
+  for (const char* from : sources)
+    drawn += projection(from, "m.a", "{fixed_outdegree = 4}", 0.125, "{uniform = [1, 1.3]}");
   const Model model = seeded(drawn);
   for (std::uint32_t index = 0; index < sources.size(); ++index)
     as_lists += as_list({sources[index], "m.a"}, synapses_of(model, index));
