@@ -78,7 +78,8 @@ void Member::send_promise() {
 
 void Member::handle(NodeId from, Promise& promise) {
   if (!campaign_ || promise.ballot != campaign_->ballot) return;
-  campaign_->answers[from] = {contacts_[from].last.standing, std::move(promise)};
+  campaign_->answers[from] = {contacts_[from].last.standing, std::move(promise),
+                              contacts_[from].last.history};
 }
 
 void Member::handle(NodeId from, Resign& resign) {
@@ -180,10 +181,23 @@ bool Member::campaign_won() const {
   return voters >= 2 || (std::ranges::all_of(silent, is_given_up_by_all) && lost <= 1);
 }
 
+bool Member::includes_a_stray(const Campaign& campaign) {
+  if (campaign.answers.size() + 1 < kMembers) return false;
+  std::vector<Bytes> histories;
+  histories.reserve(kMembers);
+  for (const NodeId node : members())
+    histories.push_back(node == options_.self ? user_.history() : campaign.answers.at(node).history);
+  const std::optional<std::size_t> stray = user_.stray(histories);
+  if (stray && members()[*stray] != options_.self)
+    ignore_rival(members()[*stray], contacts_[members()[*stray]].last.incarnation);
+  return stray.has_value();
+}
+
 void Member::lead() {
   Campaign won = std::move(*campaign_);
   campaign_.reset();
   request_.reset();
+  if (includes_a_stray(won)) return;
   const auto log_of = [](const auto& entry) { return entry.second.promise.log; };
   Promise& best = std::ranges::max_element(won.answers, {}, log_of)->second.promise;
   if (best.log > log_.position()) {

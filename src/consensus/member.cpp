@@ -69,15 +69,17 @@ bool Member::shows_another_history(const Message& message) const {
          (!message.sender.history.empty() && !user_.shares(message.sender.history));
 }
 
+void Member::ignore_rival(NodeId node, Incarnation incarnation) {
+  contacts_[node].rival = incarnation;
+  spdlog::warn("input log: node {} has another history of the run, and is ignored", node);
+}
+
 void Member::receive(NodeId from, ByteView bytes) {
   Message message = decode_message(bytes, options_.nodes);
   if (!takes_part()) return;
-  Incarnation& rival = contacts_[from].rival;
+  const Incarnation rival = contacts_[from].rival;
   if (rival != 0 && rival == message.sender.incarnation) return;
-  if (shows_another_history(message)) {
-    rival = message.sender.incarnation;
-    return spdlog::warn("input log: node {} has another history of the run, and is ignored", from);
-  }
+  if (shows_another_history(message)) return ignore_rival(from, message.sender.incarnation);
   now_ = host_.now();
   const std::uint64_t epoch = message.sender.epoch.number;
   note_sender(from, std::move(message.sender));
@@ -164,7 +166,7 @@ void Member::send(NodeId to, Body body, Channel channel) {
                 .commit = log_.commit,
                 .sent_at = now_,
                 .written_off = written_off()};
-  if (!voting()) sender.history = user_.history();
+  if (!voting() || std::holds_alternative<Promise>(body)) sender.history = user_.history();
   const Contact& contact = contacts_[to];
   if (contact.heard_at) sender.echo = contact.last.sent_at + (now_ - *contact.heard_at);
   user_.send(to, channel, encode_message({std::move(sender), std::move(body)}));
@@ -280,6 +282,10 @@ void Member::propose(Bytes entry) {
   MYELIN_CHECK(leadership() != 0 && !entry.empty());
   for (Follower& follower : reign_->followers) {
     if (follower.catch_up) follower.catch_up->note_growth(entry.size());
+  }
+  if (!std::exchange(reign_->has_proposed, true)) {
+    if (Bytes signature = user_.signature(incarnation_, entry); !signature.empty())
+      log_.add(std::move(signature));
   }
   log_.add(std::move(entry));
   log_.vote();

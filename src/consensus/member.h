@@ -63,6 +63,7 @@ class Member final : public ReplicatedLog {
   struct Answer {
     Standing standing = Standing::kBlank;
     Promise promise;
+    Bytes history;
   };
 
   // A candidate binds itself only once it has won, so a campaign that nobody joins disturbs nothing.
@@ -95,6 +96,7 @@ class Member final : public ReplicatedLog {
     Nanos poll_at = kNever;
     Nanos judged_at = 0;
     LogIndex polled_end = 0;
+    bool has_proposed = false;
     Nanos lag = 0;  // how late its polls have come, on average
   };
 
@@ -106,6 +108,7 @@ class Member final : public ReplicatedLog {
   // member.cpp
   void start(LoadedLog loaded);
   bool shows_another_history(const Message& message) const;
+  void ignore_rival(NodeId node, Incarnation incarnation);
   void note_sender(NodeId from, Sender sender);
   std::vector<NodeId> written_off() const;
   bool is_written_off(NodeId node) const { return contains(written_off(), node); }
@@ -144,6 +147,7 @@ class Member final : public ReplicatedLog {
   bool may_lead() const { return !is_written_off(options_.self) && written_off().size() < 2; }
   void begin_campaign();
   bool campaign_won() const;
+  bool includes_a_stray(const Campaign& campaign);
   void lead();
   void resign(NodeId successor = kNoNode);
   void raise_ceiling(std::uint64_t round);

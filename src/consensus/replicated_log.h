@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "platform/host.h"
@@ -26,10 +27,15 @@ class LogUser {
   virtual void restore(LogIndex next, ByteView snapshot) = 0;
   // For ReplicatedLog::receive on that node.
   virtual void send(NodeId to, Channel channel, Bytes message) = 0;
-  // The log takes committed entries for common ones. These two tell those of a copy that has gone its own
-  // way.
+  // The log takes committed entries for common ones. The rest tell those of a copy that has gone its own way.
   virtual Bytes history() const { return {}; }
   virtual bool shares(ByteView /*history*/) const { return true; }
+  // Of all three members' histories, the one that cannot show that it went on from the other two.
+  virtual std::optional<std::size_t> stray(std::span<const Bytes> /*histories*/) const {
+    return std::nullopt;
+  }
+  // The entry, if any, that must come before a leader's first proposal. `process` is drawn at each start.
+  virtual Bytes signature(std::uint64_t /*process*/, ByteView /*proposal*/) const { return {}; }
 };
 
 struct LogOptions {

@@ -120,7 +120,8 @@ void Coordinator::applied(const Entry& entry) {
   }
   if (is_any_of<entry::Note>(entry) && notes_under_way_ > 0) --notes_under_way_;
   if (is_any_of<entry::Lease>(entry) && leads() && !stopping()) steps_.send_grants();
-  if (is_any_of<std::monostate, entry::Seal, entry::Publish, entry::Note, entry::Lease>(entry)) {
+  if (is_any_of<std::monostate, entry::Seal, entry::Publish, entry::Note, entry::Lease, entry::Signature>(
+          entry)) {
     const Progress& progress = ledger_.progress();
     const bool stepped =
         context_.run->options.lockstep && std::exchange(stepped_, progress.savable()) != progress.savable();

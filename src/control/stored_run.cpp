@@ -196,7 +196,7 @@ StoredRun::StoredRun(std::shared_ptr<const Setup> setup, std::vector<Files*> dis
       state_->disks[index].replica.undone =
           if_readable([&] { return undone_generations(*disks[index], run.id); });
       // The ledger may have gone past the commit mark.
-      ClockHistory& clocks = state_->disks[index].replica.clocks = history_of(ledger, log.first);
+      ClockHistory& clocks = state_->disks[index].replica.clocks = history_of(run, ledger, log.first);
       clocks.entries = std::min(own->commit, clocks.entries);
     }
     if (!outcome) continue;

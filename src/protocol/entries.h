@@ -243,11 +243,18 @@ struct Lease {
   bool operator==(const Lease&) const = default;
 };
 
+// The entries that follow are that process's. See ClockHistory.
+struct Signature {
+  std::uint64_t process = 0;
+  MYELIN_FIELDS(process)
+};
+
 }  // namespace entry
 
 // Stored by position: new kinds go last.
-using Entry = std::variant<std::monostate, entry::Prepare, entry::Start, entry::Seal, entry::Save,
-                           entry::Publish, entry::Place, entry::Stop, entry::Fail, entry::Note, entry::Lease>;
+using Entry =
+    std::variant<std::monostate, entry::Prepare, entry::Start, entry::Seal, entry::Save, entry::Publish,
+                 entry::Place, entry::Stop, entry::Fail, entry::Note, entry::Lease, entry::Signature>;
 
 Bytes encode_entry(const Entry& entry);
 // An empty one, which the log makes for itself, gives std::monostate. Throws DecodeError.

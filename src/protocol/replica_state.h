@@ -8,8 +8,9 @@
 
 namespace myelin {
 
-// The last clocks that a log's committed entries have begun. Each is drawn at random, so they tell a run from
-// a copy of it that was resumed. A copy that was only started has notes of its own.
+// The clocks that a log's committed entries have begun, and their leaders' signatures. Each is drawn at
+// random, and a leader logs nothing before one of its own. So they tell a run from any copy of it that has
+// gone on.
 struct ClockHistory {
   struct Start {
     std::int64_t entry = 0;
@@ -19,7 +20,8 @@ struct ClockHistory {
   };
   std::vector<Start> starts;
   std::int64_t entries = 0;  // from the first start up to here, none is left out
-  // The last notes' entries and hashes. From `notes_from` on, none is left out.
+  // Of a run that an earlier release began, which signed nothing: its notes' entries and hashes. From
+  // `notes_from` on, none is left out.
   std::vector<std::pair<std::int64_t, Digest>> notes{};
   std::int64_t notes_from = INT64_MAX;
   MYELIN_FIELDS(starts, entries, notes, notes_from)

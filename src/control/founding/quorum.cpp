@@ -264,6 +264,20 @@ class QuorumCheck {
     return !newest().voting && has_missed_it(log) && count_members(has_missed_it) >= kMajority;
   }
 
+  // Null if there is none.
+  const ReplicaState* stray_member() const {
+    std::vector<const ReplicaState*> logs;
+    std::vector<ClockHistory> histories;
+    for (const std::string& name : result_.members) {
+      const ReplicaState* log = find(name);
+      if (log == nullptr || !log->intact() || log->generation != result_.generation) return nullptr;
+      logs.push_back(log);
+      histories.push_back(log->clocks);
+    }
+    const std::optional<std::size_t> stray = find_stray(histories);
+    return stray ? logs[*stray] : nullptr;
+  }
+
   bool contradicts_the_newest(const ReplicaState& log) const {
     // A later ballot has all that an earlier one committed, unless it is from a copy of the cluster.
     if (log.generation == result_.generation) {
@@ -289,8 +303,11 @@ class QuorumCheck {
   std::string rival_histories() const {
     if (!logs_) return {};
     std::vector<std::string_view> rivals;
+    const ReplicaState* stray = stray_member();
     for (const auto& [name, log] : nodes_) {
-      if (contradicts_the_newest(*log)) rivals.push_back(name);
+      const bool across = stray != nullptr && (log == stray) != (&newest() == stray) &&
+                          std::ranges::count(result_.members, name) > 0;
+      if (across || contradicts_the_newest(*log)) rivals.push_back(name);
     }
     if (rivals.empty()) return {};
     return fmt::format(

@@ -24,7 +24,7 @@ bool has_a_clock_of_its_own(const ClockHistory& one, const ClockHistory& other) 
 bool has_a_note_of_its_own(const ClockHistory& one, const ClockHistory& other) {
   return std::ranges::any_of(one.notes, [&](const auto& note) {
     return note.first >= other.notes_from && note.first < std::min(one.entries, other.entries) &&
-           std::ranges::count(other.notes, note) == 0;
+           !std::ranges::binary_search(other.notes, note);
   });
 }
 
@@ -57,21 +57,31 @@ bool has_undone(const ReplicaState& node, std::span<const Founding> other) {
   });
 }
 
-ClockHistory history_of(const Ledger& ledger, std::int64_t applied_from) {
-  constexpr std::size_t kMostNotes = 16;  // they are in every status of a member
+ClockHistory history_of(const Setup& setup, const Ledger& ledger, std::int64_t applied_from) {
+  constexpr std::uint32_t kFirstSigningNumerics = 4;  // those came with the same release
   ClockHistory history = ledger.clocks();
-  // The snapshots of earlier releases have only the last clock, and may have no notes.
-  if (history.starts.empty() && ledger.progress().clock != 0 && applied_from > 0)
-    history.starts.push_back({applied_from - 1, ledger.progress().clock});
-  std::span<const msg::LoggedNote> notes = ledger.notes();
-  history.notes_from = notes.empty() ? applied_from : std::min(applied_from, notes.front().entry);
-  if (notes.size() > kMostNotes) {
-    notes = notes.last(kMostNotes);
-    history.notes_from = notes.front().entry;
-  }
+  if (setup.numerics >= kFirstSigningNumerics) return history;
+  // The oldest snapshots have no notes.
+  const std::vector<msg::LoggedNote>& notes = ledger.notes();
+  history.notes_from = notes.empty() ? applied_from : notes.front().entry;
+  if (notes.size() < kMostNotes) history.notes_from = std::min(history.notes_from, applied_from);
   for (const msg::LoggedNote& note : notes)
     history.notes.emplace_back(note.entry, hash(bytes_of(note.text), note.saved));
   return history;
+}
+
+std::optional<std::size_t> find_stray(std::span<const ClockHistory> members) {
+  for (const ClockHistory& later : members) {
+    const auto ends_unseen = [&](const ClockHistory& other) {
+      const auto next =
+          std::ranges::lower_bound(other.starts, other.entries, {}, &ClockHistory::Start::entry);
+      return next != other.starts.begin() && !later.starts.empty() &&
+             later.starts.front().entry >= other.entries &&
+             later.starts.front().clock != std::prev(next)->clock;
+    };
+    if (std::ranges::count_if(members, ends_unseen) >= 2) return &later - members.data();
+  }
+  return std::nullopt;
 }
 
 bool have_parted(const ClockHistory& one, const ClockHistory& other) {

@@ -90,10 +90,29 @@ void InputLogMember::send(NodeId to, Channel channel, Bytes message) {
   context_.send(to, msg::Consensus{std::move(message)}, channel);
 }
 
-Bytes InputLogMember::history() const { return encode(history_of(ledger_, restored_at_)); }
+ClockHistory InputLogMember::own_history() const { return history_of(*context_.run, ledger_, restored_at_); }
+
+Bytes InputLogMember::history() const { return encode(own_history()); }
 
 bool InputLogMember::shares(ByteView history) const {
-  return !have_parted(decode<ClockHistory>(history), history_of(ledger_, restored_at_));
+  return !have_parted(decode<ClockHistory>(history), own_history());
+}
+
+std::optional<std::size_t> InputLogMember::stray(std::span<const Bytes> histories) const {
+  std::vector<ClockHistory> decoded(histories.size());
+  // Those of peers have been decoded once before, so this does not throw.
+  std::ranges::transform(histories, decoded.begin(), [](const Bytes& history) {
+    return history.empty() ? ClockHistory() : decode<ClockHistory>(history);
+  });
+  return find_stray(decoded);
+}
+
+// A new clock is as good. The ledger has all earlier leaders' entries.
+Bytes InputLogMember::signature(std::uint64_t process, ByteView proposal) const {
+  const bool has_signed =
+      std::ranges::count(ledger_.clocks().starts, process, &ClockHistory::Start::clock) > 0;
+  if (has_signed || std::holds_alternative<entry::Prepare>(decode_entry(proposal))) return {};
+  return encode_entry(entry::Signature{process});
 }
 
 void InputLogMember::receive(NodeId from, msg::Reports& reports) {
@@ -241,7 +260,7 @@ void InputLogMember::describe(const msg::StatusRequest& request, msg::Status& st
     status.replica = context_.led() && !status.progress.over()
                          ? describe_replica(*context_.run, *log, nullptr, status.progress)
                          : describer_.describe(*context_.run, *log, ledger_.progress(), status.progress);
-    status.replica.clocks = history_of(ledger_, restored_at_);
+    status.replica.clocks = own_history();
     status.replica.voting = seat_ && log_->voting();
   }
   // A reader must tell the holders that no leader reaches which of their ticks are saved.

@@ -65,6 +65,9 @@ class InputLogMember final : private LogUser {
   void send(NodeId to, Channel channel, Bytes message) override;
   Bytes history() const override;
   bool shares(ByteView history) const override;
+  std::optional<std::size_t> stray(std::span<const Bytes> histories) const override;
+  Bytes signature(std::uint64_t process, ByteView proposal) const override;
+  ClockHistory own_history() const;
 
   void notice_suspend();
   void follow_membership();

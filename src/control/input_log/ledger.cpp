@@ -15,8 +15,6 @@ constexpr std::size_t kMostKeptValues = 1 << 24;
 // Of those that are over kMaxTicksBehind before the seal, and of those that are saved long since too.
 constexpr std::size_t kMostOldInterventions = 1 << 16;
 constexpr std::size_t kMostAncientInterventions = 1 << 12;
-constexpr std::size_t kMostNotes = 1 << 12;
-constexpr std::size_t kMostClocks = 64;  // they are in every status of a member
 
 struct Snapshot {
   Progress progress;
@@ -160,7 +158,6 @@ void Ledger::take(const entry::Prepare& prepare) {
   progress_.phase = Phase::kPreparing;
   progress_.failure.clear();
   progress_.clock = prepare.clock;
-  if (clocks_.size() >= kMostClocks) clocks_.erase(clocks_.begin());
   clocks_.push_back({progress_.entries - 1, prepare.clock});
   progress_.end = std::max(prepare.end, progress_.saved);
   progress_.hold = progress_.saved;
@@ -415,6 +412,8 @@ void Ledger::restore(ByteView bytes) {
   noted_members_ = std::move(snapshot.noted_members);
   notes_ = std::move(snapshot.notes);
   clocks_ = std::move(snapshot.clocks);
+  // The snapshots of earlier releases have only the last.
+  if (clocks_.empty() && progress_.clock != 0) clocks_.push_back({progress_.entries - 1, progress_.clock});
 }
 
 }  // namespace myelin

@@ -13,6 +13,7 @@ namespace myelin {
 
 // Sealed ticks further than this past the saved mark are not kept in memory.
 inline constexpr Tick kMaxUnsavedTicks = 32'768;
+inline constexpr std::size_t kMostNotes = 1 << 12;
 
 // Adds a seal's ticks to the feed of a sensor that takes no interventions.
 void feed_samples(const entry::Seal& seal, Raster& ticks);
@@ -60,7 +61,7 @@ class Ledger {
   // As far as the notes have told.
   const NodeStanding& standing(NodeId node) const { return standings_[node]; }
   const std::vector<NodeId>& noted_members() const { return noted_members_; }
-  // The newest few thousand.
+  // The newest, up to kMostNotes.
   const std::vector<msg::LoggedNote>& notes() const { return notes_; }
 
   ClockHistory clocks() const { return {clocks_, progress_.entries}; }
@@ -92,6 +93,9 @@ class Ledger {
   void take(const entry::Lease& lease);
   Tick determined() const;
   void take(const entry::Note& note);
+  void take(const entry::Signature& signature) {
+    clocks_.push_back({progress_.entries - 1, signature.process});
+  }
   void take(const auto& /*for_readers*/) {}
 
   const Setup& setup_;

@@ -4,7 +4,9 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
-#include "consensus/replicated_log.h"
+#include "base/codec.h"
+#include "consensus/log_file.h"
+#include "control/input_log/ledger.h"
 #include "sim/life_cycle/site.h"
 #include "store/layout.h"
 #include "store/node_files.h"
@@ -268,6 +270,34 @@ class OldDisks : public testing::TestWithParam<int> {
     });
     return items;
   }
+  // Node 0 of the original is restored from the copy, and emptied once the conflict has been named.
+  void expect_outvoted(const Disk& copy, const std::vector<Disk>& original) {
+    start_from(original);
+    const auto before = record();
+    start_from({copy, original[1], original[2]});
+    world.run_for(10 * kSecond);
+    EXPECT_THAT(site.verify(), testing::HasSubstr("two histories"));
+    const std::vector<Disk> images = switch_off();
+    start_from({Disk(world), images[1], images[2]});
+    world.run_for(10 * kSecond);
+    EXPECT_TRUE(record() == before);
+  }
+  // Fills its log up to a snapshot, which like those of earlier releases lists no clocks.
+  void compact_as_earlier_release(Disk& disk) {
+    const consensus::LogFile file(layout::input_log(site.folder().id), site.folder().id);
+    consensus::LogState log = file.load(disk).state.value();
+    Ledger ledger(site.folder());
+    for (LogIndex index = 0; index < kChunkPositions; ++index)
+      ledger.apply(index < log.end() ? decode_entry(log.at(index)) : Entry());
+    Bytes snapshot = ledger.snapshot();
+    const auto clocks = std::ranges::search(snapshot, encode(ledger.clocks().starts));
+    ASSERT_FALSE(clocks.empty());
+    snapshot.insert(snapshot.erase(clocks.begin(), clocks.end()),
+                    encode(std::vector<ClockHistory::Start>()).front());
+    log.commit = kChunkPositions;
+    log.votes = {{log.accepted, log.commit}};
+    file.replace(disk, {log, {log.commit, std::make_shared<const Bytes>(std::move(snapshot))}});
+  }
 
   Site site{static_cast<std::uint64_t>(GetParam()), draw(GetParam())};
   World& world = site.world();
@@ -326,6 +356,25 @@ TEST_P(OldDisks, NodesThatGoBackToTheirFirstFileWaitForAMemberOfAHaltedRun) {
   EXPECT_GE(site.stop().saved, saved);
 }
 
+TEST_P(OldDisks, ABackupThatWasStoppedIsToldFromARunWithManyEvents) {
+  site.found(100);
+  std::vector<Disk> backups;
+  backups.reserve(3);
+  for (NodeId machine = 0; machine < 3; ++machine) backups.push_back(world[machine].files().durable());
+  for (int restart = 0; restart < 20; ++restart) {
+    site.start(1);
+    save_on(400);
+  }
+  site.stop();
+  world.run_for(kSecond);
+  const std::vector<Disk> original = switch_off();
+  start_from(backups);
+  world.run_for(2 * kSecond);
+  site.stop();
+  world.run_for(kSecond);
+  expect_outvoted(switch_off()[0], original);
+}
+
 TEST_P(OldDisks, ABackupThatWasStartedAndStoppedReplacesNoOtherLog) {
   site.found(100);
   std::vector<Disk> backups;
@@ -382,31 +431,45 @@ TEST_P(OldDisks, AMemberWhoseLogStaysUnreadableGetsAnother) {
   EXPECT_EQ(site.verify(), "");
 }
 
-TEST_P(OldDisks, ABackupThatWasResumedReplacesNoOtherLog) {
-  site.folder().options.end = 320;
-  site.found(320);
-  site.await_end();
-  world.run_for(kSecond);
-  const std::vector<Disk> backups = switch_off();
-  std::vector<std::vector<Disk>> histories;
-  for (const std::vector<Tick>& ends : {std::vector<Tick>{640, 960}, {640}}) {
+// A finished run, of which a backup is resumed too.
+class ResumedBackups : public OldDisks {
+ protected:
+  void SetUp() override {
+    site.folder().options.end = 320;
+    site.found(320);
+    site.await_end();
+    world.run_for(kSecond);
+    backups = switch_off();
+  }
+  std::vector<Disk> resumed_to(const std::vector<Tick>& ends) {
     start_from(backups);
     for (const Tick end : ends) site.extend(end, end);
     world.run_for(kSecond);
-    histories.push_back(switch_off());
+    return switch_off();
   }
-  start_from(histories[1]);
-  const auto before = record();
 
-  start_from({histories[0][0], histories[1][1], histories[1][2]});
-  world.run_for(10 * kSecond);
-  EXPECT_THAT(site.verify(), testing::HasSubstr("two histories"));
-  const std::vector<Disk> images = switch_off();
-  start_from({Disk(world), images[1], images[2]});
-  world.run_for(10 * kSecond);
-  EXPECT_TRUE(record() == before);
+  std::vector<Disk> backups;
+};
+
+TEST_P(ResumedBackups, ReplaceNoOtherLog) {
+  const Disk copy = resumed_to({640, 960})[0];
+  expect_outvoted(copy, resumed_to({640}));
 }
 
+TEST_P(ResumedBackups, ReplaceNoOtherLogHoweverOftenTheyWereResumed) {
+  std::vector<Tick> ends(100, 640);
+  for (Tick more = 0; Tick & end : ends) end += 32 * more++;
+  const Disk copy = resumed_to(ends)[0];
+  expect_outvoted(copy, resumed_to({640}));
+}
+
+TEST_P(ResumedBackups, OfAnEarlierReleaseReplaceNoOtherLog) {
+  Disk copy = resumed_to({640, 960})[0];
+  compact_as_earlier_release(copy);
+  expect_outvoted(copy, resumed_to({640}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ResumedBackups, testing::Range(0, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, OldDisks, testing::Range(0, 3));
 
 }  // namespace
