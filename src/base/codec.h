@@ -21,8 +21,8 @@
 
 #include "base/errors.h"
 #include "base/mostly_narrow.h"
+#include "base/packed_floats.h"
 #include "base/types.h"
-#include "base/whole_numbers.h"
 
 namespace myelin {
 namespace codec {
@@ -103,18 +103,17 @@ void write(msgpack::packer<Stream>& out, const T& value) {
     out.pack_array(std::tuple_size_v<T>);
     std::apply([&](const auto&... members) { (write(out, members), ...); }, value);
   } else if constexpr (Numbers<T>) {
-    const ByteView bytes = bytes_of(value);
-    MYELIN_CHECK(bytes.size() <= UINT32_MAX);
-    out.pack_bin(bytes.size()).pack_bin_body(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    write(out, bytes_of(value));
+  } else if constexpr (std::is_same_v<T, ByteView>) {
+    MYELIN_CHECK(value.size() <= UINT32_MAX);
+    out.pack_bin(value.size()).pack_bin_body(reinterpret_cast<const char*>(value.data()), value.size());
   } else if constexpr (std::is_same_v<T, MostlyNarrow>) {
     const std::vector<std::int32_t> narrow(value.begin(), value.end());
     if (std::ranges::equal(narrow, value)) return write(out, narrow);
     out.pack_array(value.size());
     for (const std::int64_t number : value) out.pack(number);
-  } else if constexpr (kIs<T, MayBeWhole>) {
-    const Bytes packed = pack_whole_numbers(value.values);
-    const std::size_t count = value.values.size();
-    packed.empty() ? write(out, value.values) : write(out, std::tie(count, packed));
+  } else if constexpr (std::is_same_v<T, PackedFloats>) {
+    value.is_whole() ? write(out, std::pair(value.size(), value.bytes())) : write(out, value.bytes());
   } else if constexpr (kIs<T, std::vector> || kIs<T, std::map>) {
     out.pack_array(value.size());
     for (const auto& element : value) write(out, element);
@@ -152,8 +151,13 @@ void read(const msgpack::object& in, T& value) {
         value);
   } else if constexpr (Numbers<T>) {
     MYELIN_WELL_FORMED(in.type == msgpack::type::BIN && in.via.bin.size % sizeof(value[0]) == 0);
-    value.resize(in.via.bin.size / sizeof(value[0]));
-    if (!value.empty()) std::memcpy(value.data(), in.via.bin.ptr, in.via.bin.size);
+    if constexpr (std::is_same_v<T, Bytes>) {
+      const auto* const bytes = reinterpret_cast<const std::uint8_t*>(in.via.bin.ptr);
+      value.assign(bytes, bytes + in.via.bin.size);
+    } else {
+      value.resize(in.via.bin.size / sizeof(value[0]));
+      if (!value.empty()) std::memcpy(value.data(), in.via.bin.ptr, in.via.bin.size);
+    }
   } else if constexpr (std::is_same_v<T, MostlyNarrow>) {
     std::vector<std::int32_t> narrow;
     if (in.type == msgpack::type::BIN) read(in, narrow);
@@ -161,11 +165,12 @@ void read(const msgpack::object& in, T& value) {
     if (in.type == msgpack::type::BIN) return;
     for (const auto& element : elements(in)) value.push_back(element.as<std::int64_t>());
     MYELIN_WELL_FORMED(std::ranges::all_of(value, MostlyNarrow::can_hold));
-  } else if constexpr (kIs<T, MayBeWhole>) {
-    if (in.type == msgpack::type::BIN) return read(in, value.values);
-    std::pair<std::size_t, Bytes> packed;
-    read(in, packed);
-    value.values = unpack_whole_numbers(packed.second, packed.first);
+  } else if constexpr (std::is_same_v<T, PackedFloats>) {
+    std::vector<float> plain;
+    std::pair<std::size_t, Bytes> whole;
+    in.type == msgpack::type::BIN ? read(in, plain) : read(in, whole);
+    value = in.type == msgpack::type::BIN ? T::plain(std::move(plain))
+                                          : T::whole(std::move(whole.second), whole.first);
   } else if constexpr (kIs<T, std::vector>) {
     value.clear();
     value.reserve(elements(in).size());

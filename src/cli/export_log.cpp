@@ -180,10 +180,10 @@ void export_inputs_csv(const RunFolder& run, const Selection& selection, Output&
     if (const auto* seal = std::get_if<entry::Seal>(&entry)) {
       MYELIN_WELL_FORMED(seal->sensor < model.sensors.size());
       for (const bool late : {false, true}) {
-        for (const Sample& sample : late ? seal->late : seal->accepted) {
+        for (const PackedSample& sample : late ? seal->late : seal->accepted) {
           // The values of a repeat may have to be searched for.
           if (sample.values.empty() && !filter.takes_sample(sample.tick, seal->sensor)) continue;
-          Input input{seal->sensor, sample, late};
+          Input input{seal->sensor, unpacked_sample(sample), late};
           repeats.fill_in(input, log, position, late ? kNoEnd : sample.tick);
           if (to_end || model.sensors[seal->sensor].takes_interventions()) {
             unsaved_values += input.sample.values.size();

@@ -179,7 +179,8 @@ std::uint64_t count_later_interventions(const Model& model, const ParentRecord& 
   const auto add = [&](const Entry& entry) {
     const auto* seal = std::get_if<entry::Seal>(&entry);
     if (seal != nullptr && model.sensors.at(seal->sensor).takes_interventions())
-      count += std::ranges::count_if(seal->accepted, [&](const Sample& sample) { return sample.tick >= at; });
+      count += std::ranges::count_if(seal->accepted,
+                                     [&](const PackedSample& sample) { return sample.tick >= at; });
     return true;
   };
   try {

@@ -27,7 +27,7 @@ void InheritedLog::take_seal(entry::Seal seal) {
   seal.to = std::min(seal.to, at_);
   seal.refused.clear();
   for (auto* samples : {&seal.accepted, &seal.late})
-    std::erase_if(*samples, [&](const Sample& sample) { return sample.tick >= at_; });
+    std::erase_if(*samples, [&](const PackedSample& sample) { return sample.tick >= at_; });
   std::erase_if(seal.traces, [&](const SampleTrace& trace) { return trace.tick >= at_; });
   if (seal.from < seal.to || !seal.accepted.empty() || !seal.late.empty()) append(std::move(seal));
 }

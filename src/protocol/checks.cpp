@@ -49,19 +49,19 @@ void check(const Setup& setup, const entry::Seal& seal) {
   MYELIN_WELL_FORMED(seal.from <= seal.to && seal.to - seal.from <= msg::kMaxTicksBehind);
   const Sensor& sensor = setup.model.sensors[seal.sensor];
   if (sensor.takes_interventions()) {
-    for (const Sample& sample : seal.accepted)
+    for (const PackedSample& sample : seal.accepted)
       MYELIN_WELL_FORMED(sample.tick >= seal.from && is_tick(sample.tick));
-    for (const Sample& sample : seal.late) MYELIN_WELL_FORMED(is_tick(sample.tick));
+    for (const PackedSample& sample : seal.late) MYELIN_WELL_FORMED(is_tick(sample.tick));
     for (const InterventionKey& key : seal.refused) MYELIN_WELL_FORMED(is_tick(key.tick));
     return;
   }
   Tick least = seal.from;
-  for (const Sample& sample : seal.accepted) {
+  for (const PackedSample& sample : seal.accepted) {
     MYELIN_WELL_FORMED(sample.tick >= least && sample.tick < seal.to);
     MYELIN_WELL_FORMED(!sensor.holds() || sample.values.empty() || sample.values.size() == sensor.channels);
     least = sample.tick + 1;
   }
-  for (const Sample& sample : seal.late)
+  for (const PackedSample& sample : seal.late)
     MYELIN_WELL_FORMED(sample.tick >= setup.options.first_tick && sample.tick < seal.to);
 }
 

@@ -19,9 +19,14 @@ Entry decode_entry(ByteView bytes) { return bytes.empty() ? Entry{} : decode<Ent
 Bytes encode_record_block(const RecordBlock& block) { return encode(block); }
 RecordBlock decode_record_block(ByteView item) { return decode<RecordBlock>(item); }
 
-msg::Fingerprint fingerprint(const std::vector<float>& values) {
-  const Digest digest = hash(bytes_of(values));
+msg::Fingerprint fingerprint(std::span<const float> values) {
+  const Digest digest = hash({reinterpret_cast<const std::uint8_t*>(values.data()), values.size_bytes()});
   return digest - stored_half(digest) + std::max(stored_half(digest), 2U);
+}
+
+msg::Fingerprint fingerprint_of(const PackedFloats& values) {
+  std::vector<float> scratch;
+  return fingerprint(values.view(scratch));
 }
 
 std::size_t Block::bytes() const {

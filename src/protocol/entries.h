@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 #include "base/mostly_narrow.h"
-#include "base/whole_numbers.h"
+#include "base/packed_floats.h"
 #include "platform/machine_times.h"
 #include "protocol/arms.h"
 #include "protocol/holdups.h"
@@ -20,13 +20,29 @@ namespace myelin {
 inline constexpr std::int64_t kUntimed = INT32_MIN;
 
 // An accepted one without values, of a sensor that holds, repeats the accepted one before it.
+struct PackedSample {
+  Tick tick = 0;
+  PackedFloats values;
+  std::uint64_t turn = 0;  // the interventions of a tick act in the order of these, and then of their stamps
+  MYELIN_FIELDS(tick, values, turn)
+};
+
+// The same, as programs give it and read it.
 struct Sample {
   Tick tick = 0;
   std::vector<float> values;
-  std::uint64_t turn = 0;  // the interventions of a tick act in the order of these, and then of their stamps
-  auto fields() { return std::make_tuple(std::ref(tick), MayBeWhole{values}, std::ref(turn)); }
-  auto fields() const { return std::tuple(tick, MayBeWhole{values}, turn); }
+  std::uint64_t turn = 0;
+
+  // NOLINTBEGIN(*-explicit-constructor, *-explicit-conversions): nothing is lost
+  operator PackedSample() const& { return {tick, values, turn}; }
+  operator PackedSample() && { return {tick, std::move(values), turn}; }
+  // NOLINTEND(*-explicit-constructor, *-explicit-conversions)
 };
+
+// Throws DecodeError.
+inline Sample unpacked_sample(const PackedSample& sample) {
+  return {sample.tick, sample.values.unpacked(), sample.turn};
+}
 
 // How a sample of a paced run left its sender. Moments count from the beginning of its tick.
 struct SampleDeparture {
@@ -138,8 +154,8 @@ struct Seal {
   std::uint32_t sensor = 0;
   Tick from = 0;
   Tick to = 0;
-  std::vector<Sample> accepted;
-  std::vector<Sample> late;
+  std::vector<PackedSample> accepted;
+  std::vector<PackedSample> late;
   // For want of room. They are logged so that no copy which another member holds can act.
   std::vector<InterventionKey> refused;
   std::vector<SampleTrace> traces;  // of the late ones whose senders knew the time

@@ -1,13 +1,17 @@
 #include "protocol/feeds.h"
 
+#include "protocol/sample_rows.h"
+
 namespace myelin {
 
 Bytes Feed::encode(const Raster& raster) const {
   if (kind == Kind::kLink) return encode_spikes(raster, width);
+  if (of_samples) return encode_samples(raster, width);
   return width == 0 ? encode_lists(raster) : encode_values(raster);
 }
 
 void Feed::decode(ByteView data, Tick from, Tick to, Raster& raster) const {
+  if (of_samples) return decode_samples(data, from, to, width, raster);
   if (width == 0) return decode_lists(data, from, to, raster);
   if (kind != Kind::kLink) return decode_values(data, from, to, width, raster);
   decode_spikes(data, from, to, width, raster);
@@ -18,7 +22,10 @@ void Feed::decode(ByteView data, Tick from, Tick to, Raster& raster) const {
 }
 
 Feed feed_of(const Sensor& sensor) {
-  return {.kind = Feed::Kind::kSensor, .reach = sensor.delay, .width = sensor.holds() ? sensor.channels : 0};
+  return {.kind = Feed::Kind::kSensor,
+          .reach = sensor.delay,
+          .width = sensor.holds() ? sensor.channels : 0,
+          .of_samples = !sensor.takes_interventions()};
 }
 
 Feeds::Feeds(const Model& model, const Wiring& wiring, const Plan& plan) : into_(wiring.modules.size()) {

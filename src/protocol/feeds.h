@@ -31,6 +31,7 @@ struct Feed {
   Cadence cadence;
   std::uint32_t width = 0;           // the source's spike_width(), the channels, or 0: any number of values
   std::vector<NeuronRange> senders;  // of a link: the spikes that cross it
+  bool of_samples = false;           // a sensor's, but not of interventions: see sample_rows.h
 
   Bytes encode(const Raster& raster) const;
   // Overwrites `raster`. Throws DecodeError.

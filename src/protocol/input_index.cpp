@@ -43,7 +43,7 @@ void InputIndex::add(std::int64_t position, const entry::Seal* seal, Tick saved,
   ++entries;
   if (seal == nullptr) return;
   for (const auto* samples : {&seal->accepted, &seal->late}) {
-    for (const Sample& sample : *samples) {
+    for (const PackedSample& sample : *samples) {
       if (std::abs(sample.tick - saved) > kOutlierDistance) {
         add_outlier(outliers, position, sample.tick);
       } else {
@@ -52,7 +52,7 @@ void InputIndex::add(std::int64_t position, const entry::Seal* seal, Tick saved,
       }
     }
   }
-  const auto is_repeat = [](const Sample& sample) { return sample.values.empty(); };
+  const auto is_repeat = [](const PackedSample& sample) { return sample.values.empty(); };
   if (!model.sensors[seal->sensor].holds() || std::ranges::all_of(seal->accepted, is_repeat)) return;
   if (seal->sensor >= open_gaps.size()) open_gaps.resize(seal->sensor + 1);
   add_gap(gaps, {seal->sensor, {std::exchange(open_gaps[seal->sensor], entries), position}});

@@ -135,7 +135,7 @@ struct Offer {
   // kNothing and kRepeat, which stands for the last sample, are for runs that wait for their sensors. kLate
   // has missed its deadline already: in the run that is replayed, or by a clock that is gone.
   enum class Kind : std::uint8_t { kSample, kNothing, kLate, kRepeat };
-  Sample sample;
+  PackedSample sample;
   Kind kind = Kind::kSample;
   bool of_step = false;  // it displaces a sample that another connection has sent, and that is not sealed yet
   std::optional<SampleDeparture> departure;
@@ -629,7 +629,8 @@ inline constexpr std::size_t kMaxValues = std::size_t{1} << 24;
 inline constexpr std::size_t kMaxClientValues = std::size_t{1} << 17;
 Envelope decode_envelope(ByteView bytes, std::size_t most_values = kMaxValues);  // throws DecodeError
 
-msg::Fingerprint fingerprint(const std::vector<float>& values);
+msg::Fingerprint fingerprint(std::span<const float> values);
+msg::Fingerprint fingerprint_of(const PackedFloats& values);
 // What an intervention's key, and a snapshot before store format 4, have of it. Never below 2.
 constexpr std::uint32_t stored_half(msg::Fingerprint whole) { return static_cast<std::uint32_t>(whole); }
 // `known` is a fingerprint, or its stored half.
@@ -639,7 +640,8 @@ constexpr bool is_same_sample(msg::Fingerprint known, msg::Fingerprint offered) 
 // Saying that a tick has no sample is not the same as a sample without events.
 inline constexpr msg::Fingerprint kFingerprintOfNothing = 0;
 inline msg::Fingerprint fingerprint_of(const msg::Offer& offer) {
-  return offer.kind == msg::Offer::Kind::kNothing ? kFingerprintOfNothing : fingerprint(offer.sample.values);
+  return offer.kind == msg::Offer::Kind::kNothing ? kFingerprintOfNothing
+                                                  : fingerprint_of(offer.sample.values);
 }
 
 }  // namespace myelin

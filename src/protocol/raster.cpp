@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 
 #include "base/errors.h"
 
@@ -15,9 +16,13 @@ std::vector<float> Raster::floats_at(Tick tick) const {
 }
 
 void Raster::add_floats(std::span<const float> values) {
-  values_.resize(values_.size() + values.size());
-  std::ranges::transform(values, values_.end() - std::ssize(values),
-                         [](float value) { return std::bit_cast<std::uint32_t>(value); });
+  add_bytes({reinterpret_cast<const std::uint8_t*>(values.data()), values.size_bytes()});
+}
+
+void Raster::add_bytes(ByteView bytes) {
+  const std::size_t before = values_.size();
+  values_.resize(before + (bytes.size() + sizeof(std::uint32_t) - 1) / sizeof(std::uint32_t));
+  std::ranges::copy(bytes, reinterpret_cast<std::uint8_t*>(values_.data() + before));
 }
 
 void Raster::push_within(std::span<const NeuronId> fired, std::span<const NeuronRange> ranges) {
@@ -75,10 +80,9 @@ std::size_t count_within(std::span<const NeuronId> fired, std::span<const Neuron
   return count;
 }
 
-Bytes encode_lists(const Raster& values) {
-  if (values.count() == 0) return {};
-  Bytes bytes;
-  bytes.reserve((values.count() + (values.to() - values.from())) * sizeof(std::uint32_t));
+Bytes encode_lists(const Raster& values, Bytes bytes) {
+  if (values.count() == 0) return bytes;
+  bytes.reserve(bytes.size() + (values.count() + (values.to() - values.from())) * sizeof(std::uint32_t));
   for (Tick tick = values.from(); tick < values.to(); ++tick) {
     const std::span<const std::uint32_t> row = values.at(tick);
     const std::uint32_t count = row.size();
@@ -89,21 +93,25 @@ Bytes encode_lists(const Raster& values) {
 }
 
 void decode_lists(ByteView bytes, Tick from, Tick to, Raster& values) {
-  MYELIN_WELL_FORMED(bytes.size() % sizeof(std::uint32_t) == 0);
   values.reset(from);
-  std::vector<std::uint32_t> words(bytes.empty() ? to - from : bytes.size() / sizeof(std::uint32_t));
-  std::ranges::copy(bytes, reinterpret_cast<std::uint8_t*>(words.data()));
-  std::span<const std::uint32_t> rest = words;
+  const bool are_empty = bytes.empty();
   for (Tick tick = from; tick < to; ++tick) {
-    MYELIN_WELL_FORMED(!rest.empty() && rest[0] < rest.size());
-    values.push(rest.subspan(1, rest[0]));
-    rest = rest.subspan(1 + rest[0]);
+    std::uint32_t count = 0;
+    if (!are_empty) {
+      MYELIN_WELL_FORMED(bytes.size() >= sizeof count);
+      std::memcpy(&count, bytes.data(), sizeof count);
+      MYELIN_WELL_FORMED(count < bytes.size() / sizeof count);
+      values.add_bytes(bytes.subspan(sizeof count, count * sizeof count));
+      bytes = bytes.subspan(sizeof count + count * sizeof count);
+    }
+    values.close_tick();
   }
-  MYELIN_WELL_FORMED(rest.empty());
+  MYELIN_WELL_FORMED(bytes.empty());
 }
 
 Bytes encode_values(const Raster& values) {
   Bytes bytes;
+  bytes.reserve(values.count() * sizeof(std::uint32_t) + (values.to() - values.from()));
   for (Tick tick = values.from(); tick < values.to(); ++tick) {
     const auto row = std::as_bytes(values.at(tick));
     bytes.push_back(row.empty() ? 0 : 1);
@@ -114,14 +122,12 @@ Bytes encode_values(const Raster& values) {
 
 void decode_values(ByteView bytes, Tick from, Tick to, std::uint32_t width, Raster& values) {
   values.reset(from);
-  std::vector<std::uint32_t> row;
   for (Tick tick = from; tick < to; ++tick) {
     MYELIN_WELL_FORMED(!bytes.empty() && bytes[0] <= 1);
     const std::size_t size = bytes[0] * sizeof(std::uint32_t) * width;
     MYELIN_WELL_FORMED(bytes.size() > size);
-    row.resize(size / sizeof(std::uint32_t));
-    std::ranges::copy(bytes.subspan(1, size), reinterpret_cast<std::uint8_t*>(row.data()));
-    values.push(row);
+    values.add_bytes(bytes.subspan(1, size));
+    values.close_tick();
     bytes = bytes.subspan(1 + size);
   }
   MYELIN_WELL_FORMED(bytes.empty());

@@ -26,6 +26,8 @@ class Raster {
     values_.insert(values_.end(), values.begin(), values.end());
   }
   void add_floats(std::span<const float> values);
+  // With zeros up to a whole number.
+  void add_bytes(ByteView bytes);
   void close_tick() { ends_.push_back(values_.size()); }
   void push(std::span<const std::uint32_t> values) {
     add(values);
@@ -70,8 +72,8 @@ Bytes encode_spikes(const Raster& spikes, NeuronId width);
 // Overwrites `spikes`. Throws DecodeError.
 void decode_spikes(ByteView bytes, Tick from, Tick to, NeuronId width, Raster& spikes);
 
-// Any number of values in each tick.
-Bytes encode_lists(const Raster& values);
+// Any number of values in each tick, after `bytes`.
+Bytes encode_lists(const Raster& values, Bytes bytes = {});
 void decode_lists(ByteView bytes, Tick from, Tick to, Raster& values);
 
 // Either `width` values or none in each tick.

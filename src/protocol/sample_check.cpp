@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "base/errors.h"
@@ -12,14 +13,26 @@
 namespace myelin {
 namespace {
 
+// In groups of a fixed length and without branches, so that the compiler vectorizes it.
+bool all_are(std::span<const float> values, const auto& is_sound) {
+  constexpr std::size_t kGroup = 64;
+  unsigned faults = 0;
+  for (; values.size() >= kGroup; values = values.subspan(kGroup)) {
+    for (const float value : values.first<kGroup>()) faults |= is_sound(value) ? 0 : 1;
+  }
+  return faults == 0 && std::ranges::all_of(values, is_sound);
+}
+
 std::string fault_in_spikes(const Sensor& sensor, std::span<const float> values) {
   if (values.size() > limits::kSampleValues)
     return fmt::format("a sample has at most {} events, not {}", limits::kSampleValues, values.size());
   const auto is_channel = [channels = static_cast<float>(sensor.channels)](float value) {
-    return value >= 0 && value < channels && value == static_cast<float>(static_cast<std::int32_t>(value));
+    const std::uint32_t in_range = (value >= 0 ? ~0U : 0) & (value < channels ? ~0U : 0);
+    const auto bounded = std::bit_cast<float>(std::bit_cast<std::uint32_t>(value) & in_range);
+    return value == static_cast<float>(static_cast<std::int32_t>(bounded));
   };
+  if (all_are(values, is_channel)) return {};
   const auto stray = std::ranges::find_if_not(values, is_channel);
-  if (stray == values.end()) return {};
   return fmt::format("sensor {} takes the indices of channels that fire, from 0 to {}, not {}", sensor.name,
                      sensor.channels - 1, *stray);
 }
@@ -54,7 +67,7 @@ std::string fault_in_sample(const Model& model, const Sensor& sensor, std::span<
   if (values.size() != sensor.channels) {
     return fmt::format("sensor {} has {} channels, not {}", sensor.name, sensor.channels, values.size());
   }
-  const bool finite = std::ranges::all_of(values, [](float value) { return std::isfinite(value); });
+  const bool finite = all_are(values, [](float value) { return std::isfinite(value); });
   return finite ? "" : "a value is not finite";
 }
 

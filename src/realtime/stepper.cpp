@@ -9,6 +9,7 @@
 #include "engine/buffer.h"
 #include "engine/prefetch.h"
 #include "protocol/dense_ticks.h"
+#include "protocol/sample_rows.h"
 
 namespace myelin {
 namespace {
@@ -218,6 +219,8 @@ void Stepper::prepare_intake(Tick tick) {
       const auto neurons = inflow.ticks.at(sent);
       link->sent = sent;
       link++->neurons.assign(neurons.begin(), neurons.end());
+    } else if (inflow.feed->of_samples) {
+      unpack_sample(inflow.ticks.at(sent), *sample++);
     } else {
       *sample++ = inflow.ticks.floats_at(sent);
     }

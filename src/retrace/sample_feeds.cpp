@@ -20,7 +20,7 @@ void SampleFeeds::take(const Entry& entry) {
     SensorFeed& feed = feeds_[sensor];
     Raster sealed(seal->from);
     run_.model.sensors[sensor].takes_interventions() ? InterventionBook::feed(*seal, feed.waiting, sealed)
-                                                     : feed_samples(*seal, sealed);
+                                                     : feed_samples(run_, *seal, sealed);
     MYELIN_WELL_FORMED(seal->from <= feed.ticks.to());
     feed.ticks.extend(sealed);
   }

@@ -60,8 +60,8 @@ void History::add_save(const entry::Save& save) {
 }
 
 void History::add_seal(const entry::Seal& seal) {
-  for (const Sample& sample : seal.accepted) ++unsaved_[sample.tick].accepted;
-  for (const Sample& sample : seal.late) ++unsaved_[sample.tick].late;
+  for (const PackedSample& sample : seal.accepted) ++unsaved_[sample.tick].accepted;
+  for (const PackedSample& sample : seal.late) ++unsaved_[sample.tick].late;
   unsaved_.erase(unsaved_.begin(), unsaved_.lower_bound(saved_));
 }
 

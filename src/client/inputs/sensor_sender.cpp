@@ -25,7 +25,7 @@ constexpr std::size_t kRidingBytes = std::size_t{32} << 10;
 constexpr Nanos kUnreachedAfter = 3 * kResendPeriod;
 constexpr Nanos kGraceAfterEnd = 250 * kMillisecond;
 
-std::size_t bytes_on_wire(const msg::Offer& offer) { return 16 + bytes_of(offer.sample.values).size(); }
+std::size_t bytes_on_wire(const msg::Offer& offer) { return 16 + offer.sample.values.bytes().size(); }
 
 // In lock-step a leader gives no answer for what it applies between two ballots, as in a change of members.
 bool sealed_in_silence(const ClusterView& cluster, std::uint32_t sensor, Tick tick, Nanos sent) {

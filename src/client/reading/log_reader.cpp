@@ -23,7 +23,7 @@ std::vector<Entry> decode_without_values(const ItemRange& piece) {
     auto* seal = std::get_if<entry::Seal>(&entries.emplace_back(decode_entry(item)));
     if (seal == nullptr) continue;
     for (auto* samples : {&seal->accepted, &seal->late}) {
-      for (Sample& sample : *samples) sample.values = std::vector<float>();
+      for (PackedSample& sample : *samples) sample.values = {};
     }
   }
   return entries;
@@ -170,14 +170,15 @@ void InputReader::read(Pass& pass) {
   pass.done = &pass != &passes_.front() && pass.late == progress().totals.inputs_late;
   const bool stamped = setup_->model.sensors[seal->sensor].takes_interventions();
   for (const bool late : {false, true}) {
-    std::vector<Sample>& samples = late ? seal->late : seal->accepted;
+    const std::vector<PackedSample>& samples = late ? seal->late : seal->accepted;
     for (std::size_t index = 0; index < samples.size(); ++index) {
-      Sample& sample = samples[index];
-      if (sample.tick < from_ || sample.tick >= to_) continue;
+      const Tick tick = samples[index].tick;
+      if (tick < from_ || tick >= to_) continue;
       const auto taker = std::ranges::find_if(passes_.begin(), passes_.end() - 1, [&](const Pass& each) {
-        return sample.tick >= pass.oldest(each.lag, seal->from);
+        return tick >= pass.oldest(each.lag, seal->from);
       });
       if (taker->lag != pass.lag) continue;
+      Sample sample = unpacked_sample(samples[index]);
       const Place place(sample.tick, sample.turn, stamped ? stamp_of(sample.values) : 0);
       const std::size_t budgeted =
           pass.lag != Lag::kLittle && sample.values.size() > kFewValues ? sample.values.size() : 0;
@@ -210,8 +211,9 @@ void InputReader::read_left_out(Tick due) {
       entry = log->next();
       MYELIN_WELL_FORMED(entry.has_value());
     }
-    auto& seal = std::get<entry::Seal>(entry.value());
-    waiting->input.sample = std::move((waiting->input.late ? seal.late : seal.accepted).at(waiting->index));
+    const auto& seal = std::get<entry::Seal>(entry.value());
+    waiting->input.sample =
+        unpacked_sample((waiting->input.late ? seal.late : seal.accepted).at(waiting->index));
   }
 }
 

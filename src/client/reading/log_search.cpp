@@ -63,8 +63,8 @@ std::vector<float> last_values(const LogReader& log, std::uint32_t sensor, std::
     while (std::optional<Entry> entry = chunk.next()) {
       auto* seal = std::get_if<entry::Seal>(&*entry);
       if (seal == nullptr || seal->sensor != sensor) continue;
-      for (Sample& sample : seal->accepted) {
-        if (sample.tick < tick && !sample.values.empty()) values = std::move(sample.values);
+      for (const PackedSample& sample : seal->accepted) {
+        if (sample.tick < tick && !sample.values.empty()) values = sample.values.unpacked();
       }
     }
   }

@@ -59,11 +59,11 @@ class RoversSamples {
 
   void add(const entry::Seal& seal, Tick saved) {
     if (seal.sensor != sensor_) return;
-    for (const Sample& sample : seal.accepted) {
+    for (const PackedSample& sample : seal.accepted) {
       if (sample.tick >= tally_.gap_from && sample.tick < saved) tally_.accept(sample.tick);
     }
     tally_.late += std::ranges::count_if(
-        seal.late, [&](Tick tick) { return tick >= from_ && tick < saved; }, &Sample::tick);
+        seal.late, [&](Tick tick) { return tick >= from_ && tick < saved; }, &PackedSample::tick);
   }
 
   void describe(Tick saved, Json& rover) {
@@ -143,7 +143,7 @@ Json run_report(const RunFolder& run) {
   double computed_once = 0;
   std::int64_t accepted = 0;
   std::int64_t late = 0;
-  const auto is_saved = [&](const Sample& sample) { return sample.tick < log.progress().saved; };
+  const auto is_saved = [&](const PackedSample& sample) { return sample.tick < log.progress().saved; };
   log.visit_without_values([&](const Entry& entry) {
     if (const auto* save = std::get_if<entry::Save>(&entry)) {
       computed_once += save->computed_once;

@@ -57,7 +57,8 @@ void Steps::offer(std::uint32_t sensor, Sample sample, SensorSender::Done done) 
     done(answer);
   };
   ++open_offers_;
-  calls_.emplace_back(Offer{sensor, {std::move(sample)}, answered});
+  msg::Offer offer{std::move(sample)};
+  calls_.emplace_back(Offer{sensor, std::move(offer), answered});
 }
 
 std::size_t Steps::held_back() const {

@@ -18,18 +18,18 @@ void InputSearch::see(const Entry& entry) {
   using Fate = InterventionBook::Fate;
   const auto* seal = std::get_if<entry::Seal>(&entry);
   if (seal == nullptr || queries_.empty()) return;
-  const auto note = [&](const InterventionKey& key, Fate fate, const std::vector<float>& values) {
+  const auto note = [&](const InterventionKey& key, Fate fate, const PackedFloats& values) {
     const auto query = queries_.find({seal->sensor, key});
     if (query == queries_.end()) return;
-    query->second.logged = Logged{fate, fingerprint(values)};
+    query->second.logged = Logged{fate, fingerprint_of(values)};
     ++revision_;
   };
-  const auto key_of = [&](const Sample& sample) {
+  const auto key_of = [&](const PackedSample& sample) {
     return sensors_[seal->sensor].takes_interventions() ? InterventionBook::key_of(sample)
                                                         : InterventionKey{sample.tick};
   };
-  for (const Sample& sample : seal->accepted) note(key_of(sample), Fate::kAccepted, sample.values);
-  for (const Sample& sample : seal->late) note(key_of(sample), Fate::kLate, sample.values);
+  for (const PackedSample& sample : seal->accepted) note(key_of(sample), Fate::kAccepted, sample.values);
+  for (const PackedSample& sample : seal->late) note(key_of(sample), Fate::kLate, sample.values);
   for (const InterventionKey& key : seal->refused) note(key, Fate::kRefused, {});
 }
 

@@ -7,14 +7,16 @@
 
 namespace myelin {
 
-InterventionKey InterventionBook::key_of(const Sample& intervention) {
-  return {intervention.tick, stamp_of(intervention.values), stored_half(fingerprint(intervention.values))};
+InterventionKey InterventionBook::key_of(const PackedSample& intervention) {
+  std::vector<float> scratch;
+  const std::span<const float> values = intervention.values.view(scratch);
+  return {intervention.tick, stamp_of(values), stored_half(fingerprint(values))};
 }
 
 void InterventionBook::feed(const entry::Seal& seal, Waiting& waiting, Raster& ticks) {
-  for (const Sample& intervention : seal.accepted) {
+  for (const PackedSample& intervention : seal.accepted) {
     const InterventionKey key = key_of(intervention);
-    waiting[{key.tick, intervention.turn, key.stamp, key.fingerprint}] = intervention.values;
+    waiting[{key.tick, intervention.turn, key.stamp, key.fingerprint}] = intervention.values.unpacked();
   }
   for (Tick tick = seal.from; tick < seal.to; ++tick) {
     for (auto next = waiting.begin(); next != waiting.end() && next->first.tick == tick;
@@ -26,12 +28,13 @@ void InterventionBook::feed(const entry::Seal& seal, Waiting& waiting, Raster& t
 }
 
 void InterventionBook::take(const entry::Seal& seal, Raster& ticks) {
-  for (const Sample& late : seal.late) MYELIN_WELL_FORMED(accepted_.emplace(key_of(late), false).second);
+  for (const PackedSample& late : seal.late)
+    MYELIN_WELL_FORMED(accepted_.emplace(key_of(late), false).second);
   for (const InterventionKey& key : seal.refused) {
     MYELIN_WELL_FORMED(accepted_.emplace(key, false).second);
     refused_.push_back(key);
   }
-  for (const Sample& intervention : seal.accepted) {
+  for (const PackedSample& intervention : seal.accepted) {
     MYELIN_WELL_FORMED(accepted_.emplace(key_of(intervention), true).second);
     waiting_values_ += intervention.values.size();
   }

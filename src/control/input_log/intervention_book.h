@@ -12,7 +12,7 @@ namespace myelin {
 class InterventionBook {
  public:
   // Throws DecodeError.
-  static InterventionKey key_of(const Sample& intervention);
+  static InterventionKey key_of(const PackedSample& intervention);
 
   // In the order in which they act.
   struct Place {

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "protocol/checks.h"
 #include "protocol/moves.h"
+#include "protocol/sample_rows.h"
 
 namespace myelin {
 namespace {
@@ -63,10 +64,11 @@ void check_snapshot(const Setup& setup, const Snapshot& snapshot) {
 
 }  // namespace
 
-void feed_samples(const entry::Seal& seal, Raster& ticks) {
+void feed_samples(const Setup& run, const entry::Seal& seal, Raster& ticks) {
   auto sample = seal.accepted.begin();
   for (Tick tick = seal.from; tick < seal.to; ++tick) {
-    if (sample != seal.accepted.end() && sample->tick == tick) ticks.add_floats((sample++)->values);
+    if (sample != seal.accepted.end() && sample->tick == tick)
+      add_sample(ticks, (sample++)->values, run.numerics);
     ticks.close_tick();
   }
 }
@@ -198,8 +200,8 @@ void Ledger::note_outcomes(std::uint32_t sensor, const entry::Seal& seal) {
     if (const msg::Fingerprint before = std::exchange(recent[slot(tick)], kNoSample); before != kNoSample)
       old.add(tick - msg::kMaxTicksBehind, before);
   }
-  for (const Sample& sample : seal.accepted) recent[slot(sample.tick)] = fingerprint(sample.values);
-  for (const Sample& late : seal.late) {
+  for (const PackedSample& sample : seal.accepted) recent[slot(sample.tick)] = fingerprint_of(sample.values);
+  for (const PackedSample& late : seal.late) {
     if (late.tick < seal.to - msg::kMaxTicksBehind) {
       old.add(late.tick, kLateSample);
     } else {
@@ -250,7 +252,7 @@ void Ledger::reread(LogIndex index, const Entry& entry) {
       MYELIN_WELL_FORMED(seal->from == ticks.to());
       setup_.model.sensors[sensor].takes_interventions()
           ? InterventionBook::feed(*seal, backlog.waiting, ticks)
-          : feed_samples(*seal, ticks);
+          : feed_samples(setup_, *seal, ticks);
       drop_saved(samples_[sensor]);
       ++rereads_;
     }
@@ -276,13 +278,13 @@ void Ledger::take(std::uint32_t sensor, const entry::Seal& seal) {
     interventions_[sensor].take(seal, kept ? samples_[sensor].last_page() : unkept);
   } else {
     note_outcomes(sensor, seal);
-    if (kept) feed_samples(seal, samples_[sensor].last_page());
+    if (kept) feed_samples(setup_, seal, samples_[sensor].last_page());
   }
   progress_.sealed[sensor] = seal.to;
   forget_outcomes(sensor);
   progress_.totals.inputs_accepted += std::ssize(seal.accepted);
   progress_.totals.inputs_late += std::ssize(seal.late);
-  for (const Sample& late : seal.late)
+  for (const PackedSample& late : seal.late)
     progress_.totals.stragglers += late.tick < msg::oldest_usual_marker(seal.to, progress_.saved) ? 1 : 0;
 }
 

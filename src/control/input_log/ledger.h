@@ -16,7 +16,7 @@ inline constexpr Tick kMaxUnsavedTicks = 32'768;
 inline constexpr std::size_t kMostNotes = 1 << 12;
 
 // Adds a seal's ticks to the feed of a sensor that takes no interventions.
-void feed_samples(const entry::Seal& seal, Raster& ticks);
+void feed_samples(const Setup& run, const entry::Seal& seal, Raster& ticks);
 
 // The state that the input log's entries add up to: the same on every member, and on any later reading, but
 // for how far samples() have got. A copy shares them, so it is quickly made.

@@ -18,17 +18,18 @@ bool takes(const Sensor& sensor, SensorMode mode, OfferKind kind) {
 
 }  // namespace
 
-std::string fault_in_offer(const Setup& run, const msg::Offers& offers, const msg::Offer& offer) {
+std::string fault_in_offer(const Setup& run, const msg::Offers& offers, const msg::Offer& offer,
+                           std::span<const float> values) {
   const Sensor& sensor = run.model.sensors[offers.sensor];
   const SensorMode mode = run.options.sensor_modes[offers.sensor];
-  const Sample& sample = offer.sample;
+  const PackedSample& sample = offer.sample;
   if (offers.replayed != (mode == SensorMode::kReplay))
     return "a replay takes its inputs from the input log only";
   if (!takes(sensor, mode, offer.kind)) return "not a sample";
   if (offer.of_step && !run.options.lockstep) return "only a run in lock-step takes steps";
   if (offer.kind == OfferKind::kSample || offer.kind == OfferKind::kLate) {
-    if (std::string fault = fault_in_sample(run.model, sensor, sample.values); !fault.empty()) return fault;
-  } else if (!sample.values.empty()) {
+    if (std::string fault = fault_in_sample(run.model, sensor, values); !fault.empty()) return fault;
+  } else if (!values.empty()) {
     return "a tick without a sample has no channels";
   }
   if (sample.tick < run.options.first_tick) return fmt::format("tick {} is before the run", sample.tick);

@@ -4,7 +4,8 @@
 
 namespace myelin {
 
-// Why no state of the run would take one of these offers. Empty if it is well formed.
-std::string fault_in_offer(const Setup& run, const msg::Offers& offers, const msg::Offer& offer);
+// Why no state of the run would take one of these offers. Empty if it is well formed. `values` are its own.
+std::string fault_in_offer(const Setup& run, const msg::Offers& offers, const msg::Offer& offer,
+                           std::span<const float> values);
 
 }  // namespace myelin

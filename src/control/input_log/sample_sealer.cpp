@@ -135,9 +135,12 @@ std::optional<msg::Answer> SampleSealer::verdict(const Key& key, const Waiter& w
 // A refusal must hold for every copy of the offer, whichever member gets it and however late. So it is only
 // for what the log has ruled out, at least under this clock. Anything else that is not held comes again.
 void SampleSealer::take(Peer from, const msg::Offers& offers, msg::Offer offer) {
-  const Waiter waiter{from, fingerprint_of(offer), stands_for(offer)};
+  std::vector<float> scratch;
+  const std::span<const float> values = offer.sample.values.view(scratch);
+  const Waiter waiter{from, offer.kind == Kind::kNothing ? kFingerprintOfNothing : fingerprint(values),
+                      stands_for(offer)};
   const Tick tick = offer.sample.tick;
-  if (std::string fault = fault_in_offer(*context_.run, offers, offer); !fault.empty())
+  if (std::string fault = fault_in_offer(*context_.run, offers, offer, values); !fault.empty())
     return refuse(waiter, tick, std::move(fault));
   const Key key = key_of(offer);
   if (auto answer = verdict(key, waiter)) return answers_[from].answers.push_back(std::move(*answer));
@@ -499,9 +502,9 @@ void SampleSealer::add_samples(entry::Seal& seal) {
       continue;
     }
     pending.proposed_under = leadership_;
-    const std::vector<float>& sample = pending.offer.sample.values;
+    const PackedFloats& sample = pending.offer.sample.values;
     if (accepted && !sample.empty() && spec_.holds() && context_.run->options.lockstep)
-      last_proposed_ = fingerprint(sample);
+      last_proposed_ = fingerprint_of(sample);
     (accepted ? seal.accepted : seal.late).push_back({tick, sample});
     if (accepted || !pending.offer.departure || !paced_now()) continue;
     const SampleDeparture& departure = *pending.offer.departure;
@@ -528,7 +531,7 @@ void SampleSealer::add_interventions(entry::Seal& seal) {
       seal.refused.push_back(key);
       continue;
     }
-    Sample& logged = (accepted ? seal.accepted : seal.late).emplace_back(pending.offer.sample);
+    PackedSample& logged = (accepted ? seal.accepted : seal.late).emplace_back(pending.offer.sample);
     if (mode_ != SensorMode::kReplay) logged.turn = accepted ? turns_.give(key) : InterventionTurns::kNone;
   }
 }

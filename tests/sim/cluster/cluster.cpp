@@ -34,7 +34,8 @@ class WatchedNode final : public Actor, private Host {
   void receive(Peer from, ByteView message) override {
     if (const auto offers = open_if<msg::Offers>(message)) {
       for (const msg::Offer& offer : offers->offers) {
-        cluster_.history().see_arrival(offers->sensor, offer.sample, cluster_.world().now() - unread_for());
+        cluster_.history().see_arrival(offers->sensor, unpacked_sample(offer.sample),
+                                       cluster_.world().now() - unread_for());
       }
     }
     if (const auto bulletin = heard_ || is_client(from) ? std::nullopt : open_if<msg::Bulletin>(message)) {

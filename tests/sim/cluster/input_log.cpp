@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/hash.h"
 #include "model/intervention.h"
 #include "sim/cluster/scenario.h"
@@ -38,13 +40,14 @@ void InputLog::apply(const entry::Seal& seal) {
   sensor.sealed = seal.to;
   if (sensor.takes_interventions) return apply_interventions(seal, sensor);
   for (const auto& [tick, values, turn] : seal.accepted) {
-    require(tick >= seal.from && tick < seal.to && sensor.accepted.emplace(tick, values).second,
+    require(tick >= seal.from && tick < seal.to && sensor.accepted.emplace(tick, values.unpacked()).second,
             "tick {} got a sample after its seal, or two", tick);
     require(turn == 0, "the sample for tick {} has a turn", tick);
     sensor.clock_of[tick] = clock_;
   }
   for (const auto& [tick, values, turn] : seal.late) {
-    require(tick < seal.to && !sensor.accepted.contains(tick) && sensor.late.emplace(tick, values).second,
+    require(tick < seal.to && !sensor.accepted.contains(tick) &&
+                sensor.late.emplace(tick, values.unpacked()).second,
             "tick {} has a late marker before its seal, beside a sample, or twice", tick);
   }
 }
@@ -58,12 +61,12 @@ void InputLog::apply_interventions(const entry::Seal& seal, Sensor& sensor) {
             "a replayed intervention for tick {} has lost its turn", sample.tick);
     return id;
   };
-  for (const Sample& sample : seal.accepted) {
+  for (const Sample& sample : seal.accepted | std::views::transform(unpacked_sample)) {
     require(sample.tick >= seal.from, "tick {} got an intervention after its seal", sample.tick);
     sensor.interventions.emplace(new_id(sample), sample.values);
     take_turn(sample, sensor);
   }
-  for (const Sample& sample : seal.late) {
+  for (const Sample& sample : seal.late | std::views::transform(unpacked_sample)) {
     require(sensor.replayed || sample.tick < sensor.own_from || sample.turn == UINT64_MAX,
             "a late intervention for tick {} has a turn", sample.tick);
     sensor.late_interventions.insert(new_id(sample));

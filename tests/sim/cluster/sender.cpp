@@ -38,7 +38,7 @@ Sample Sender::sample(Tick tick, int variant) const {
 }
 
 void Sender::send(Client& client, msg::Offer offer, bool valid) {
-  if (valid) cluster_.history().see_offer(sensor_, offer.sample);
+  if (valid) cluster_.history().see_offer(sensor_, unpacked_sample(offer.sample));
   ++unanswered_;
   const auto answered = [this, offer, valid](const std::optional<msg::Answer>& answer) {
     --unanswered_;
@@ -54,7 +54,7 @@ void Sender::send(Client& client, msg::Offer offer, bool valid) {
     require(!valid || !error || is_contested(tick), "the sample for tick {} was refused: {}", tick,
             answer->error);
     if (valid && offer.kind != Kind::kNothing)
-      cluster_.history().see_answer(sensor_, offer.sample, answer->outcome);
+      cluster_.history().see_answer(sensor_, unpacked_sample(offer.sample), answer->outcome);
   };
   if (mode_ == SensorMode::kLive) return client.offer_live(sensor_, std::move(offer), answered);
   client.sensor(sensor_).offer(std::move(offer), answered, mode_ == SensorMode::kReplay);

@@ -34,7 +34,7 @@ std::int64_t Given::see(StreamId stream, std::int64_t reached, const ItemRange& 
       last_save_ = std::max(last_save_, save->to);
     }
     if (const auto* seal = std::get_if<entry::Seal>(&entry)) {
-      for (const Sample& sample : seal->accepted) logged_.insert(sample.tick);
+      for (const PackedSample& sample : seal->accepted) logged_.insert(sample.tick);
     }
   }
   if (stream == kLogStream) {

@@ -12,9 +12,8 @@ namespace myelin {
 namespace {
 
 struct Row {
-  std::vector<float> values;
-  auto fields() { return std::tuple(MayBeWhole{values}); }
-  auto fields() const { return std::tuple(MayBeWhole{values}); }
+  PackedFloats values;
+  MYELIN_FIELDS(values)
 };
 
 std::vector<float> drawn(std::size_t count, int greatest) {
@@ -25,7 +24,8 @@ std::vector<float> drawn(std::size_t count, int greatest) {
 }
 
 void expect_same_bits_back(const std::vector<float>& values) {
-  EXPECT_TRUE(std::ranges::equal(bytes_of(decode<Row>(encode(Row{values})).values), bytes_of(values)));
+  EXPECT_TRUE(
+      std::ranges::equal(bytes_of(decode<Row>(encode(Row{values})).values.unpacked()), bytes_of(values)));
 }
 
 TEST(WholeNumbers, ComeBackInTheirOrder) {
@@ -55,13 +55,16 @@ TEST(WholeNumbers, ACamerasEventsTakeLessThanThreeBytesAndHalfThatWhenSorted) {
 
 TEST(WholeNumbers, RefuseBytesThatDoNotFitTheCount) {
   Bytes packed = pack_whole_numbers(drawn(100, 255));
-  for (const std::size_t count : {std::size_t{96}, std::size_t{129}, SIZE_MAX})
-    EXPECT_THROW(unpack_whole_numbers(packed, count), DecodeError);
-  EXPECT_THROW(unpack_whole_numbers(ByteView(packed).first(packed.size() - 1), 100), DecodeError);
+  std::vector<float> values;
+  for (const std::size_t count : {std::size_t{96}, std::size_t{129}, SIZE_MAX}) {
+    EXPECT_THROW(unpack_whole_numbers(packed, count, values), DecodeError);
+    EXPECT_THROW(PackedFloats::whole(packed, count), DecodeError);
+  }
+  EXPECT_THROW(unpack_whole_numbers(ByteView(packed).first(packed.size() - 1), 100, values), DecodeError);
   packed[1] |= 1U;  // a first distance below zero
-  EXPECT_THROW(unpack_whole_numbers(packed, 100), DecodeError);
+  EXPECT_THROW(unpack_whole_numbers(packed, 100, values), DecodeError);
   packed[0] = 40;
-  EXPECT_THROW(unpack_whole_numbers(packed, 100), DecodeError);
+  EXPECT_THROW(unpack_whole_numbers(packed, 100, values), DecodeError);
 }
 
 }  // namespace

@@ -71,11 +71,12 @@ class LongLog : public ::testing::Test {
     if (const auto* save = std::get_if<entry::Save>(&entry)) progress.saved = save->to;
     if (seal == nullptr) return;
     progress.totals.stragglers = progress.totals.inputs_late += std::ssize(seal->late);
-    for (const Sample& sample : seal->accepted) {
-      if (!sample.values.empty()) last[seal->sensor] = sample.values;
+    for (const PackedSample& sample : seal->accepted) {
+      if (!sample.values.empty()) last[seal->sensor] = sample.values.unpacked();
       rows.emplace_back(sample.tick, seal->sensor, false, last[seal->sensor]);
     }
-    for (const Sample& sample : seal->late) rows.emplace_back(sample.tick, seal->sensor, true, sample.values);
+    for (const PackedSample& sample : seal->late)
+      rows.emplace_back(sample.tick, seal->sensor, true, sample.values.unpacked());
   }
 
   void write_outcomes() const {

@@ -23,13 +23,15 @@ class Offering : public ClientTest {
     poll();
   }
   void refuse(Tick tick, float value) {
-    from(kLeader, msg::Answers{0, {{tick, msg::Answer::Outcome::kLate, fingerprint({value})}}});
+    from(kLeader,
+         msg::Answers{0, {{tick, msg::Answer::Outcome::kLate, fingerprint(std::vector<float>{value})}}});
     wait(0);
   }
   std::map<Tick, float> sent() {
     std::map<Tick, float> samples;
     for (const auto& [node, offers] : take_sent<msg::Offers>()) {
-      for (const msg::Offer& each : offers.offers) samples[each.sample.tick] = each.sample.values[0];
+      for (const msg::Offer& each : offers.offers)
+        samples[each.sample.tick] = each.sample.values.unpacked()[0];
     }
     return samples;
   }
@@ -78,7 +80,8 @@ TEST_F(Offering, ALateOneGoesAgainUnlessANewerHasCome) {
 
 TEST_F(Offering, OnlyAnAcceptedSampleEndsTheWait) {
   const auto accept = [&](Tick tick, float value) {
-    from(kLeader, msg::Answers{0, {{tick, msg::Answer::Outcome::kAccepted, fingerprint({value})}}});
+    from(kLeader,
+         msg::Answers{0, {{tick, msg::Answer::Outcome::kAccepted, fingerprint(std::vector<float>{value})}}});
     return newest.unaccepted_for(host.time);
   };
   EXPECT_EQ(newest.unaccepted_for(host.time), 0);

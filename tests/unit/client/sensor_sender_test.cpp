@@ -22,7 +22,7 @@ class Sending : public ClientTest {
     });
   }
   void answer(NodeId node, Tick tick, float value, Outcome outcome) {
-    from(node, msg::Answers{0, {{tick, outcome, fingerprint({value})}}});
+    from(node, msg::Answers{0, {{tick, outcome, fingerprint(std::vector<float>{value})}}});
   }
 
   // By member.
@@ -35,7 +35,7 @@ class Sending : public ClientTest {
   }
   void holds(NodeId node, const std::vector<Tick>& ticks) {
     msg::Answers answers{.clock = progress.clock, .asked = host.time};
-    for (const Tick tick : ticks) answers.held.emplace_back(tick, fingerprint({1}));
+    for (const Tick tick : ticks) answers.held.emplace_back(tick, fingerprint(std::vector<float>{1}));
     from(node, answers);
   }
 
@@ -188,7 +188,7 @@ TEST_F(Sending, ASecondSampleForATickWaitsForTheAnswerToTheFirst) {
   poll();
   EXPECT_THAT(ticks_sent()[0], ElementsAre(5));
   answer(0, 5, 1, Outcome::kAccepted);
-  EXPECT_THAT(take_sent<msg::Offers>().at(0).second.offers.at(0).sample.values, ElementsAre(2));
+  EXPECT_THAT(take_sent<msg::Offers>().at(0).second.offers.at(0).sample.values.unpacked(), ElementsAre(2));
 }
 
 TEST_F(Sending, OnceATickHasItsSampleAllOthersForItGoTogether) {
@@ -356,7 +356,7 @@ TEST_F(Sending, ARefusalFromBeforeAResumeIsVoid) {
   offer(5, 1);
   poll();
   EXPECT_EQ(take_sent<msg::Offers>().at(0).second.clock, 2);
-  from(0, msg::Answers{0, {{5, Outcome::kError, fingerprint({1})}}, 1});
+  from(0, msg::Answers{0, {{5, Outcome::kError, fingerprint(std::vector<float>{1})}}, 1});
   answer(1, 5, 1, Outcome::kAccepted);
   EXPECT_THAT(told, ElementsAre(Told{1, Outcome::kAccepted}));
 }
@@ -426,12 +426,12 @@ TEST_F(Sending, NoMessageClosesATickWithoutItsUnansweredInterventions) {
   EXPECT_THAT(ticks_of_samples_sent(), ElementsAre(1, 3));
   for (const Tick tick : {0, 1, 2}) sender.offer({{tick}, Kind::kNothing}, ignore);
   EXPECT_THAT(ticks_of_samples_sent(), ElementsAre(1));
-  sender.receive(0, {0, {{1, Outcome::kAccepted, fingerprint({1})}}});
+  sender.receive(0, {0, {{1, Outcome::kAccepted, fingerprint(std::vector<float>{1})}}});
   sender.offer({{3}, Kind::kNothing}, ignore);
   EXPECT_THAT(ticks_of_samples_sent(), ElementsAre(3));
 
   // A large one is waited for instead.
-  sender.offer({{4, std::vector<float>(10'000)}}, ignore);
+  sender.offer({{4, std::vector<float>(10'000, 0.5F)}}, ignore);
   EXPECT_EQ(sender.earliest_unanswered(true), 4);
   EXPECT_EQ(sender.earliest_unanswered(false), 3);
 }

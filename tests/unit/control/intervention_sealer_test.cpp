@@ -20,6 +20,11 @@ struct InterventionSealerTest : SampleSealerTest {
     return pack_intervention({.kind = Intervention::Kind::kSilence, .group = {0, {{0, 8}}}},
                              sender << kStampCountBits | call);
   }
+  static std::vector<float> filler(std::size_t size = limits::kSampleValues) {
+    std::vector<float> values = lesion();
+    values.resize(size);
+    return values;
+  }
   void take_over() {
     log.reign = 2;
     wait(30);
@@ -103,10 +108,8 @@ TEST_F(InterventionSealerTest, ThoseOfATickActInTheOrderOfTheLogAndOfEachProgram
 }
 
 TEST_F(InterventionSealerTest, OneThatFoundNoRoomIsRefusedForGood) {
-  const std::vector<float> filler = lesion();
   entry::Seal full;
-  for (Tick tick = 1; tick <= 8; ++tick)
-    full.accepted.emplace_back(Sample{tick, filler}).values.resize(limits::kSampleValues);
+  for (Tick tick = 1; tick <= 8; ++tick) full.accepted.push_back({tick, filler()});
   ledger.apply(full);
   offer(500, lesion());
   commit();
@@ -121,9 +124,8 @@ TEST_F(InterventionSealerTest, OneThatFoundNoRoomIsRefusedForGood) {
 
 TEST_F(InterventionSealerTest, OneThatHasJustBeenLoggedTakesItsRoomOnlyOnce) {
   entry::Seal nearly_full;
-  for (Tick tick = 1; tick <= 8; ++tick)
-    nearly_full.accepted.emplace_back(Sample{tick, lesion()}).values.resize(limits::kSampleValues);
-  nearly_full.accepted.back().values.resize(limits::kSampleValues - 2 * lesion().size());
+  for (Tick tick = 1; tick <= 8; ++tick) nearly_full.accepted.push_back({tick, filler()});
+  nearly_full.accepted.back().values = filler(limits::kSampleValues - 2 * lesion().size());
   ledger.apply(nearly_full);
   offer(500, lesion());
   for (const Entry& entry : std::exchange(log.proposals, {})) ledger.apply(entry);

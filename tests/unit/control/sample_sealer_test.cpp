@@ -310,7 +310,7 @@ TEST_F(SampleSealerTest, AFollowerKeepsTheEarliestSampleThatAClientMaySendAndSay
   sealer.poll(true);
   const auto& told = std::get<msg::Answers>(sent.at(0).second);
   EXPECT_EQ(told.asked, 77);
-  EXPECT_THAT(told.held, ElementsAre(std::pair(msg::kMaxTicksAhead, fingerprint({1, 2}))));
+  EXPECT_THAT(told.held, ElementsAre(std::pair(msg::kMaxTicksAhead, fingerprint(std::vector<float>{1, 2}))));
   log.reign = 2;
   wait(msg::kMaxTicksAhead + 20);
   commit();
