@@ -169,10 +169,8 @@ void Participant::follow_placement() {
   for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
     if (context_.placement.find(module, context_.self) == nullptr || copies_.contains(module)) continue;
     auto reserve = reserves_.extract(module);
-    auto [tail, pages] = reserve ? std::move(reserve.mapped()).take()
-                                 : std::pair(empty_tail(context_.run->options, module), std::vector<Tick>());
-    log_.put(module, std::move(tail));
-    open_copy(module, pages);
+    if (!reserve) log_.put(module, empty_tail(context_.run->options, module));
+    open_copy(module, reserve ? std::move(reserve.mapped()).take() : std::vector<Tick>());
   }
   reserved_.clear();
   for (const auto& [module, node] : context_.placement.reserves) {
@@ -184,14 +182,16 @@ void Participant::follow_placement() {
 
 void Participant::poll_reserves(bool memory_is_short) {
   const auto wanted = [&](ModuleId module) {
-    return context_.running() && !copies_.contains(module) && std::ranges::binary_search(reserved_, module);
+    return !progress().over() && !copies_.contains(module) && std::ranges::binary_search(reserved_, module);
   };
   for (auto& [module, reserve] : reserves_) {
     if (!wanted(module)) reserve.discard();
   }
   std::erase_if(reserves_, [&](const auto& reserve) { return !wanted(reserve.first); });
   for (const ModuleId module : reserved_) {
-    if (wanted(module)) reserves_.try_emplace(module, context_, module).first->second.poll(memory_is_short);
+    if (!wanted(module) || !context_.running()) continue;
+    if (!reserves_.contains(module)) log_.put(module, empty_tail(context_.run->options, module));
+    reserves_.try_emplace(module, context_, log_, module).first->second.poll(memory_is_short);
   }
 }
 
@@ -281,15 +281,17 @@ bool Participant::keep_tails_in_budget() {
   constexpr std::size_t kLeastBudget = 8 << 20;
   const std::size_t budget = std::max(memory_.budget(usual), kLeastBudget);
   std::size_t in_reserves = 0;
+  std::size_t unlogged = 0;
   for (const auto& [module, reserve] : reserves_) {
-    // Nothing counts on a reserve, and no disk has its blocks. It is tried again under the next placement.
-    if (in_reserves + reserve.bytes() > budget) {
+    // Nothing counts on a reserve whose blocks no disk has. It is tried again under the next placement.
+    if (!reserve.is_logged() && unlogged + reserve.bytes() > budget) {
       std::erase(reserved_, module);
     } else {
       in_reserves += reserve.bytes();
+      unlogged += reserve.is_logged() ? 0 : reserve.bytes();
     }
   }
-  log_.keep_within(context_.host.small_bytes(budget - in_reserves));
+  log_.keep_within(context_.host.small_bytes(budget - unlogged));
   return memory_.is_short(bytes + in_reserves, usual);
 }
 
@@ -303,11 +305,11 @@ void Participant::poll_copies(Tick limit, bool memory_is_short) {
     }
     const ModuleId module = copy->first;
     if (std::ranges::binary_search(reserved_, module)) {
-      reserves_.try_emplace(module, context_, module, log_.tail(module), copy->second.leave_pages());
+      reserves_.try_emplace(module, context_, log_, module, copy->second.leave_pages());
     } else {
       copy->second.discard_files();
+      log_.drop(module);
     }
-    log_.drop(module);
     copy = copies_.erase(copy);
   }
 }

@@ -2,18 +2,18 @@
 
 #include "node/shipping.h"
 #include "node/tail_fetcher.h"
+#include "store/module_log.h"
 #include "store/page_store.h"
 
 namespace myelin {
 
-// A module's tail in the memory of a node that is no holder, and its pages on that node's disk, so that it
-// can stand in for a holder without waiting for megabytes, or go on if both are lost. Nothing counts on it
-// until then.
+// A module's tail on a node that is no holder, so that it can stand in for a holder without waiting for
+// megabytes, or go on if both are lost. Nothing counts on it until then. The tail is in the module log, unless
+// the module learns or has synapse lists. It is then in memory, and any pages are on the disk.
 class Reserve {
  public:
-  Reserve(RunContext& context, ModuleId module);
-  // Goes on with what this node had as a holder.
-  Reserve(RunContext& context, ModuleId module, Tail tail, std::vector<Tick> pages);
+  // Goes on with the tail that `log` has of the module.
+  Reserve(RunContext& context, ModuleLog& log, ModuleId module, std::vector<Tick> pages = {});
 
   void receive(NodeId from, msg::Shipment& shipment);
   void receive(NodeId from, const msg::StatePiece& piece);
@@ -22,19 +22,24 @@ class Reserve {
 
   // No page counts until it has been read again.
   void doubt_all() { pages_.doubt_all(); }
-  std::size_t bytes() const { return tail_.bytes(); }
-  // One of these ends it. The first gives its tail and its pages to a new copy.
-  std::pair<Tail, std::vector<Tick>> take() && { return {std::move(tail_), pages_.release()}; }
-  void discard() { pages_.discard(); }
+  std::size_t bytes() const { return tail().resident_bytes(); }
+  bool is_logged() const { return !unlogged_; }
+  // One of these ends it. The first leaves its tail in the log for a new copy, and gives its pages.
+  std::vector<Tick> take() &&;
+  void discard();
 
  private:
+  const Tail& tail() const { return unlogged_ ? *unlogged_ : log_.tail(module_); }
+  Tail& tail() { return unlogged_ ? *unlogged_ : log_.tail(module_); }
+  void replace_tail(Tail next);
   bool needs_newer_pages() const;
   bool rests();
   void prune(bool memory_is_short);
 
   RunContext& context_;
+  ModuleLog& log_;
   const ModuleId module_;
-  Tail tail_;
+  std::optional<Tail> unlogged_;
   StateAssembly pieces_;
   TailFetcher fetcher_{context_, module_};
   std::size_t source_slot_ = module_ % 2;

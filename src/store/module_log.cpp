@@ -38,7 +38,9 @@ ModuleLog::ModuleLog(RunContext& context, RecoveredLog recovered)
 std::vector<ModuleId> ModuleLog::modules() const {
   std::vector<ModuleId> modules;
   modules.reserve(logged_.size());
-  for (const auto& [module, logged] : logged_) modules.push_back(module);
+  for (const auto& [module, logged] : logged_) {
+    if (!logged.in_reserve) modules.push_back(module);
+  }
   return modules;
 }
 
@@ -72,7 +74,7 @@ bool ModuleLog::is_level(const Tail& tail) const {
 
 bool ModuleLog::is_level() const {
   return knows_what_is_saved() &&
-         std::ranges::all_of(logged_, [&](const auto& entry) { return is_level(entry.second.tail); });
+         std::ranges::all_of(logged_, [&](const auto& entry) { return entry.second.in_reserve || is_level(entry.second.tail); });
 }
 
 void ModuleLog::try_unread() {
@@ -98,7 +100,7 @@ void ModuleLog::release_salvage() {
   if (!knows_what_is_saved()) return;
   const auto superfluous = [&](const auto& salvage) {
     const auto logged = logged_.find(salvage.first);
-    if (logged == logged_.end()) return context_.placement.find(salvage.first, context_.self) == nullptr;
+    if (logged == logged_.end() || logged->second.in_reserve) return context_.placement.find(salvage.first, context_.self) == nullptr;
     return is_level(logged->second.tail);
   };
   if (std::erase_if(salvage_, superfluous) > 0) written_starts_ = -1;
@@ -195,7 +197,7 @@ void ModuleLog::poll() {
   waiting_since_ = std::min(waiting_since_, context_.now);
   const RunOptions& options = context_.run->options;
   const auto has_step = [&](const auto& entry) {
-    return entry.second.tail.reach() >= context_.progress.savable();
+    return entry.second.in_reserve || entry.second.tail.reach() >= context_.progress.savable();
   };
   const bool all =
       options.lockstep ? std::ranges::all_of(logged_, has_step) : behind == awaited && options.paced;
@@ -205,6 +207,7 @@ void ModuleLog::poll() {
 // Two others compute the module, and usually save its blocks before this disk could.
 bool ModuleLog::is_spare(ModuleId module) const {
   const Placement& placement = context_.placement;
+  if (logged_.at(module).in_reserve) return context_.run->options.paced;
   const Holder* own = placement.find(module, context_.self);
   return own != nullptr && !own->computes && context_.run->options.paced && context_.running() &&
          context_.progress.draining.empty() &&
@@ -218,8 +221,8 @@ void ModuleLog::write_spare_tails() {
   constexpr Nanos kTimeForNextBlock = 48 * kMillisecond;
   Nanos wait = kNever;
   for (const auto& [module, logged] : logged_) {
-    if (logged.behind())
-      wait = std::min(wait, logged.written >= context_.progress.saved ? kTimeToSave : kTimeForNextBlock);
+    const bool may_save = !logged.in_reserve && logged.written >= context_.progress.saved;
+    if (logged.behind()) wait = std::min(wait, may_save ? kTimeToSave : kTimeForNextBlock);
   }
   spare_since_ = wait == kNever ? kNever : std::min(spare_since_, context_.now);
   if (wait != kNever && context_.reached(spare_since_ + wait)) write();

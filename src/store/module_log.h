@@ -11,11 +11,13 @@ class ModuleLog {
  public:
   ModuleLog(RunContext& context, RecoveredLog recovered);
 
-  std::vector<ModuleId> modules() const;
+  std::vector<ModuleId> modules() const;  // but for reserves
   Tail& tail(ModuleId module) { return logged_.at(module).tail; }
   // Replaces any tail that the module has.
   void put(ModuleId module, Tail tail);
   void drop(ModuleId module) { logged_.erase(module); }
+  // A reserve's tail may trail the saved mark, and nothing waits for it.
+  void count_as_reserve(ModuleId module, bool is) { logged_.at(module).in_reserve = is; }
 
   // Extends the tail by the blocks that were found beyond damage, if it has come to reach them.
   void splice(ModuleId module);
@@ -58,6 +60,7 @@ class ModuleLog {
     Tick written_checkpoint = -1;
     Tick durable = tail.start();
     Tick durable_checkpoint = -1;
+    bool in_reserve = false;
     std::map<Tick, SpilledBlock> spillable;  // where its synced blocks are, if they are large and resident
     bool behind() const {
       return std::max(written, written_stub) < tail.reach() ||

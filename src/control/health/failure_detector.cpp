@@ -38,7 +38,12 @@ bool FailureDetector::is_outdated(NodeId node, std::uint64_t incarnation, std::i
   return (same_process && serial < known->serial) || (relayed && !(same_process && up(node)));
 }
 
-void FailureDetector::hear(Entry& entry) const {
+void FailureDetector::hear(Entry& entry, std::uint64_t incarnation, std::int64_t serial) const {
+  // One that was only behind a failed relay has made its reports all along.
+  if (const Nanos silence = context_.now - entry.heard;
+      silence >= kMissed && entry.report && entry.report->usage.incarnation == incarnation &&
+      serial - entry.report->serial < silence / (2 * kReportGap))
+    entry.stalled = context_.now;
   if (entry.suspected && context_.now < entry.heard + kFailureTimeOut)
     entry.trusted_until = context_.now + kSlowTime;
   entry.overdue = entry.suspected = false;
@@ -51,9 +56,9 @@ bool FailureDetector::receive(NodeId node, msg::Report report, bool relayed) {
   // While more nodes keep appearing, the setup is still on its way to the others.
   if (!entry.report && preparing()) patient_until_ = std::max(patient_until_, context_.now + kTimeToAppear);
   report.usage.node = node;
+  hear(entry, report.usage.incarnation, report.serial);
   entry.report = std::move(report);
   entry.pair.reset();
-  hear(entry);
   if (const auto due = due_tick()) watch(node, *entry.report, *due);
   return true;
 }
@@ -67,9 +72,9 @@ bool FailureDetector::receive(const std::shared_ptr<const msg::Pair>& pair, cons
   if (is_new && report != nullptr) {
     receive(sign.node, std::move(*report), true);
   } else if (is_new) {
+    hear(entry, sign.incarnation, sign.serial);
     follow_sign(sign, pair->modules, context_.progress.saved,
                 entry.report ? *entry.report : entry.report.emplace());
-    hear(entry);
     if (const auto due = due_tick()) entry.due = due_at(sign.reading, *due);
   }
   entry.pair = pair;
@@ -136,7 +141,7 @@ bool FailureDetector::silent(NodeId node) const {
   if (!entry.report) return context_.now >= patient_until_ + allowance;
   // After a stall of its own, this member reads its sockets before it judges.
   const Nanos listened_until = std::min(context_.now, reviewed_ + kMissed);
-  const bool is_patient = preparing() || (misses_many_ && entry.trouble != kSilent);
+  const bool is_patient = preparing() || (is_overloaded_ && entry.trouble != kSilent);
   return listened_until >= entry.heard + kFailureTimeOut + (is_patient ? kTimeToAppear : 0) + allowance;
 }
 
@@ -344,13 +349,26 @@ void FailureDetector::review_as_noted(const Ledger& ledger) {
   name_troubles();
 }
 
+// Overload stalls nodes for all lengths of time, so some come back before others reach the time-out. Machines
+// that have failed together stay silent, beside others that are punctual.
+bool FailureDetector::suggest_overload(const std::vector<NodeId>& missing) const {
+  // With more, the fault is likelier on this member's side, and the rest could not take their work.
+  constexpr std::size_t kNodesForEachLostOne = 6;
+  constexpr std::ptrdiff_t kFewStalls = 2;
+  const auto has_stalled = [&](const Entry& entry) {
+    return entry.stalled > context_.now - kTimeOutWhilePreparing;
+  };
+  return are_too_many(missing) && (missing.size() > nodes_.size() / kNodesForEachLostOne ||
+                                   std::ranges::count_if(nodes_, has_stalled) > kFewStalls);
+}
+
 void FailureDetector::name_troubles() {
   std::vector<NodeId> missing;
   const bool may_be_overloaded = is_large(*context_.run) || context_.far_behind();
   for (NodeId node = 0; may_be_overloaded && node < nodes_.size(); ++node) {
     if (missed(node) && trouble(node) != kSilent) missing.push_back(node);
   }
-  misses_many_ = are_too_many(missing);
+  is_overloaded_ = suggest_overload(missing);
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     Entry& entry = nodes_[node];
     std::string trouble;

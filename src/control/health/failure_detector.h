@@ -110,6 +110,7 @@ class FailureDetector {
     bool overdue = false;
     bool suspected = false;
     Nanos trusted_until = INT64_MIN;  // after a false alarm
+    Nanos stalled = INT64_MIN;        // when it was last heard after a silence that was its own
     Tick due = 0;                     // by the run's clock, when it made the report
     ServiceMeter meter;
     Slowness slowness;
@@ -128,7 +129,7 @@ class FailureDetector {
   std::optional<Tick> due_tick() const;
   Tick due_at(msg::ClockReading reading, Tick due) const;
   bool is_outdated(NodeId node, std::uint64_t incarnation, std::int64_t serial, bool relayed) const;
-  void hear(Entry& entry) const;
+  void hear(Entry& entry, std::uint64_t incarnation, std::int64_t serial) const;
   bool silent(NodeId node) const;
   void watch(NodeId node, const msg::Report& report, Tick due);
   bool is_saved_without(ModuleId module, NodeId node, Tick due) const;
@@ -142,10 +143,11 @@ class FailureDetector {
   void count_as_slow(Entry& entry) const;
   void find_suspects();
   bool are_too_many(const std::vector<NodeId>& failed) const;
+  bool suggest_overload(const std::vector<NodeId>& missing) const;
   void name_troubles();
 
   RunContext& context_;
-  bool misses_many_ = false;  // in a large or late run that is likely overload, which verdicts add to
+  bool is_overloaded_ = false;  // so missed nodes get longer, since verdicts would add to that
   Nanos reviewed_ = context_.now;
   Nanos patient_until_;          // with nodes that have yet to be heard
   double usual_service_ms_ = 0;  // the median of the nodes that compute

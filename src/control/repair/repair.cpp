@@ -17,6 +17,8 @@ constexpr double kHeadStart = 0.8;
 // A third holder trails the two that move the saved mark.
 constexpr Tick kCloseEnough = 4 * kBlockTicks;
 
+bool goes_on(const RunContext& context) { return context.has_clock() && !context.progress.over(); }
+
 class PlacementRepair {
  public:
   PlacementRepair(const RunContext& context, const FailureDetector& detector)
@@ -59,7 +61,7 @@ class PlacementRepair {
       if (!failed(nodes_[slot])) continue;
       const bool is_lost = !detector_.can_store(nodes_[slot]);
       fill(slot, substitute(slot));
-      if (is_lost) call_reserve_with_pages(slot);
+      if (is_lost) call_reserve(slot);
     }
     // Both are sound and only hold, so nothing else would call on a node that has come back with the memory.
     if (nobody_computes() && !context_.progress.over()) fill(0, substitute(0, /*must_compute=*/true));
@@ -255,7 +257,9 @@ class PlacementRepair {
   // No holder that answers has the saved state. One that is a little behind can compute it, and so can the
   // reserve, which is called before it has said how far it is.
   bool falls_back_on_reserve() {
-    if (!context_.running()) return false;
+    // After an outage, holders get the time to come back.
+    const auto is_known = [&](NodeId node) { return failed(node) || detector_.status(module_, node); };
+    if (!goes_on(context_) || (!context_.running() && !std::ranges::all_of(nodes_, is_known))) return false;
     const NodeId reserve = context_.placement.reserve(module_);
     if (reserve != kNoNode && sound(reserve) && std::ranges::count(nodes_, reserve) == 0) {
       nodes_.push_back(reserve);
@@ -267,10 +271,11 @@ class PlacementRepair {
     });
   }
 
-  // The substitute will take many seconds to fetch the pages, and saving need not wait for that.
-  void call_reserve_with_pages(std::size_t slot) {
+  // The substitute will take seconds to fetch the tail and any pages, and saving need not wait for that.
+  void call_reserve(std::size_t slot) {
     const NodeId reserve = context_.placement.reserve(module_);
-    if (reserve != kNoNode && context_.running() && learns(run_, module_) && sound(reserve) &&
+    const bool is_uncalled = learns(run_, module_) || (run_.options.paced && !run_.options.reserves);
+    if (reserve != kNoNode && context_.running() && is_uncalled && sound(reserve) &&
         !on_twins_machine(reserve, slot) && std::ranges::count(nodes_, reserve) == 0)
       nodes_.push_back(reserve);
   }
@@ -361,7 +366,8 @@ entry::Place repair_placement(const RunContext& context, const FailureDetector& 
       return status != nullptr && !status->unread && status->held <= context.run->options.first_tick &&
              !is_near_saved(context, *status);
     };
-    return context.running() && context.placement.reserve(module) != kNoNode &&
+    return goes_on(context) && context.progress.saved > context.run->options.first_tick &&
+           context.placement.reserve(module) != kNoNode &&
            std::ranges::all_of(context.placement.holders[module], is_empty);
   };
   std::optional<PlacementRepair> repair;

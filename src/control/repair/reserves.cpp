@@ -98,6 +98,11 @@ entry::Place choose_reserves(const RunContext& context, const FailureDetector& d
       shared = present;
       continue;
     }
+    // Another would find no tail to fetch, and this one may come back with the last.
+    const auto has_state = [&](const Holder& holder) {
+      return detector.has_saved_state(module, holder.node) && !detector.missed(holder.node);
+    };
+    if (present != kNoNode && std::ranges::none_of(placement.holders[module], has_state)) continue;
     if (ranked > kMostRankedAtOnce && !place.moves.empty()) break;
     std::vector<int> cost = burden;
     for (const NodeId holder : staying) {

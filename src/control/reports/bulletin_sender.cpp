@@ -13,6 +13,7 @@ namespace {
 // A little longer than a block, so that a run which keeps saving needs no other bulletins.
 constexpr Nanos kBulletinGap = 50 * kMillisecond;
 constexpr Nanos kInviteGap = 200 * kMillisecond;
+constexpr Nanos kTimeToAnswer = kInviteGap / 2;
 // A member that was cut off misses everyone, and must not stop its ticks to tell them all at once.
 constexpr Nanos kLookGap = 10 * kMillisecond;
 constexpr int kInvitesAtOnce = 12;
@@ -28,17 +29,20 @@ BulletinSender::BulletinSender(RunContext& context, const Ledger& ledger, const 
       tree_(*context.run),
       branches_(context),
       waiting_(context.run->nodes.size()),
-      invite_at_(context.run->nodes.size(), INT64_MIN) {}
+      invite_at_(context.run->nodes.size(), INT64_MIN),
+      invited_since_(context.run->nodes.size(), kNever) {}
 
 void BulletinSender::add_nodes() {
   tree_.add_nodes(context_.run->nodes.size());
   waiting_.resize(context_.run->nodes.size());
   invite_at_.resize(waiting_.size(), INT64_MIN);
+  invited_since_.resize(waiting_.size(), kNever);
   held_.resize(waiting_.size());
 }
 
 void BulletinSender::reported(NodeId node, NodeId branch) {
   refiller_.reported(node);
+  invited_since_[node] = kNever;
   const bool rerouted = branches_.route(node, branch);
   if (log_.leadership() == 0) return;
   if (rerouted || detector_.report(node)->reading.clock != context_.clock.read(context_.now).clock)
@@ -61,8 +65,10 @@ void BulletinSender::poll() {
 bool BulletinSender::needs_inviting(NodeId node) const {
   if (detector_.missed(node) && !is_large(*context_.run)) return true;
   if (!detector_.missed(node) && !detector_.overdue(node)) return false;
+  // One that does not answer must not keep those under it unheard until they count as failed too.
   const auto is_awaited = [&](NodeId relay) {
-    return detector_.overdue(relay) || (detector_.missed(relay) && detector_.trouble(relay).empty());
+    return context_.now - kTimeToAnswer < invited_since_[relay] &&
+           (detector_.overdue(relay) || (detector_.missed(relay) && detector_.trouble(relay).empty()));
   };
   // The nodes just under a failed relay bring along the reports of all those further down.
   int overdue_relays = 0;
@@ -77,6 +83,7 @@ void BulletinSender::invite_missed() {
     if (context_.now < invite_at_[node] || !needs_inviting(node)) continue;
     if (++invited > kInvitesAtOnce) return context_.wake_at(look_at_);
     invite_at_[node] = context_.now + kInviteGap;
+    invited_since_[node] = std::min(invited_since_[node], context_.now);
     if (node != context_.self)
       context_.send(node,
                     msg::Invite{context_.has_clock() && !context_.progress.over(), log_.leadership() != 0});

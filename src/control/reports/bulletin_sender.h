@@ -44,6 +44,7 @@ class BulletinSender {
   std::vector<bool> waiting_;  // by node: it should not have to wait for the next news
   bool any_waiting_ = false;
   std::vector<Nanos> invite_at_;
+  std::vector<Nanos> invited_since_;  // kNever once it has answered
   Nanos announce_at_ = INT64_MIN;
   Nanos look_at_ = INT64_MIN;
 };

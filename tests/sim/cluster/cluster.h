@@ -51,6 +51,9 @@ class Cluster {
   const Progress& progress() const { return progress_; }
   const Placement& placement() const { return placement_; }
 
+  // It was a holder within the longest reach of the last save, and so still keeps its tail.
+  bool was_just_released(ModuleId module, NodeId node) const;
+
   struct Mark {
     Tick saved = 0;
     std::int64_t entries = 0;
@@ -99,6 +102,7 @@ class Cluster {
   Progress progress_;
   Placement placement_ = initial_placement(setup());
   std::map<Nanos, Mark> marks_{{0, {progress_.saved}}};
+  std::map<std::pair<ModuleId, NodeId>, Tick> released_;  // the saved mark at that time
   NodeId leader_;
   std::vector<bool> gone_;
   World world_;

@@ -33,6 +33,7 @@ void Cluster::see_placement(const msg::PlacementChanges& changes) {
       require(std::ranges::count(move.holders, node, &Holder::node) < 2, "n{} holds m{} twice", node, module);
       const Holder* was = before.find(module, node);
       const Holder* is = placement_.find(module, node);
+      if (was != nullptr && is == nullptr) released_[{module, node}] = progress_.saved;
       if (was != nullptr || is != nullptr) concerned.push_back(node);
       if (const char* step = step_of(was, is, stays(placement_.role(module, node)))) steps.push_back(step);
     }
@@ -50,6 +51,11 @@ void Cluster::see_placement(const msg::PlacementChanges& changes) {
     if (!steps.empty() && on_move) on_move(std::move(concerned));
   }
   placement_.version = std::max(placement_.version, changes.version);
+}
+
+bool Cluster::was_just_released(ModuleId module, NodeId node) const {
+  const auto released = released_.find({module, node});
+  return released != released_.end() && released->second + kLongestReach >= progress_.saved;
 }
 
 void Nemesis::ambush_moves() {

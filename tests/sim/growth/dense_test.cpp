@@ -127,9 +127,15 @@ TEST_P(FailingRelays, TheLossOfTwoOnDifferentSidesMakesNoTickLate) {
   EXPECT_EQ(run.late_ticks(), 0);
 }
 
-// So many are not replaced for seconds, and nothing is saved meanwhile.
+constexpr std::array<NodeId, 6> kTenth{6, 13, 21, 32, 45, 58};
+
+TEST_P(FailingRelays, TheLossOfATenthAtOnceMakesNoTickLate) {
+  for (const NodeId node : kTenth) run.world[node].lose_power();
+  run.world.run_for(400 * kMillisecond);
+  EXPECT_EQ(run.late_ticks(), 0);
+}
+
 TEST_P(FailingRelays, APauseOfATenthAtOnceMakesNoTickLate) {
-  constexpr std::array<NodeId, 6> kTenth{6, 13, 21, 32, 45, 58};
   for (const NodeId node : kTenth) run.world[node].pause();
   run.world.run_for(100 * kMillisecond);
   for (const NodeId node : kTenth) run.world[node].resume();
