@@ -38,7 +38,8 @@ def connectome(modules: int, links: int) -> str:
 
 
 def measure(options: argparse.Namespace, folder: Path, stack: ExitStack) -> None:
-    nodes, run, model = options.modules * 13 // 40 * 2, folder / "run", folder / "model.toml"
+    nodes = options.nodes or options.modules * 13 // 40 * 2
+    run, model = folder / "run", folder / "model.toml"
     model.write_text(connectome(options.modules, options.links))
     cluster = LocalCluster(
         options.myelin, folder, stack, stack.enter_context((folder / "stderr.txt").open("a"))
@@ -67,6 +68,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("modules", type=count)
     parser.add_argument("links", type=count, help="from each module")
+    parser.add_argument("--nodes", type=count, help="in place of 0.65 for each module")
     parser.add_argument("--ticks", type=count, default=640)
     parser.add_argument("--slower", type=count, default=32, help="the clock's divisor")
     parser.add_argument("--link-delay", type=float, default=0, help="in ms")

@@ -93,11 +93,11 @@ void Reserve::poll(bool memory_is_short) {
   fetcher_.fetch_from(context_.placement.holders[module_][source_slot_].node);
   if (rests()) return;
   fetcher_.poll(tail(), {.role = HolderRole::kExtra,
-                        .computes = false,
-                        .tail = state_of_tail(context_, tail()),
-                        .full = !has_room(tail(), context_.progress.saved, learns_, memory_is_short),
-                        .runner = CopyFacts::Runner::kNone,
-                        .in_reserve = paced});
+                         .computes = false,
+                         .tail = state_of_tail(context_, tail()),
+                         .full = !has_room(tail(), context_.progress.saved, learns_, memory_is_short),
+                         .runner = CopyFacts::Runner::kNone,
+                         .in_reserve = paced});
 }
 
 }  // namespace myelin

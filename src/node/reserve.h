@@ -8,8 +8,8 @@
 namespace myelin {
 
 // A module's tail on a node that is no holder, so that it can stand in for a holder without waiting for
-// megabytes, or go on if both are lost. Nothing counts on it until then. The tail is in the module log, unless
-// the module learns or has synapse lists. It is then in memory, and any pages are on the disk.
+// megabytes, or go on if both are lost. Nothing counts on it until then. The tail is in the module log,
+// unless the module learns or has synapse lists. It is then in memory, and any pages are on the disk.
 class Reserve {
  public:
   // Goes on with the tail that `log` has of the module.

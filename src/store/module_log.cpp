@@ -73,8 +73,9 @@ bool ModuleLog::is_level(const Tail& tail) const {
 }
 
 bool ModuleLog::is_level() const {
-  return knows_what_is_saved() &&
-         std::ranges::all_of(logged_, [&](const auto& entry) { return entry.second.in_reserve || is_level(entry.second.tail); });
+  return knows_what_is_saved() && std::ranges::all_of(logged_, [&](const auto& entry) {
+           return entry.second.in_reserve || is_level(entry.second.tail);
+         });
 }
 
 void ModuleLog::try_unread() {
@@ -100,7 +101,8 @@ void ModuleLog::release_salvage() {
   if (!knows_what_is_saved()) return;
   const auto superfluous = [&](const auto& salvage) {
     const auto logged = logged_.find(salvage.first);
-    if (logged == logged_.end() || logged->second.in_reserve) return context_.placement.find(salvage.first, context_.self) == nullptr;
+    if (logged == logged_.end() || logged->second.in_reserve)
+      return context_.placement.find(salvage.first, context_.self) == nullptr;
     return is_level(logged->second.tail);
   };
   if (std::erase_if(salvage_, superfluous) > 0) written_starts_ = -1;

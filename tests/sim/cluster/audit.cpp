@@ -169,7 +169,8 @@ void Audit::check_pruned(NodeId node, const std::string& path) const {
   Tick ahead = 0;
   read_segment(disk, path, run, [&](const SegmentRecord& record) {
     const RecordKey key = key_of(decode<LogRecord>(record.bytes));
-    if (stored_->placement().find(key.module, node) != nullptr || cluster_.was_just_released(key.module, node))
+    if (stored_->placement().find(key.module, node) != nullptr ||
+        cluster_.was_just_released(key.module, node))
       ahead = std::max(ahead, key.tick - chunk_end);
   });
   // A file that is closed too late has such ticks too. In a paced run they count only as far as the clocks

@@ -20,15 +20,17 @@ std::shared_ptr<const Setup> ring_setup(bool paced) {
   std::string text;
   for (ModuleId module = 0; module < kRingModules; ++module) {
     text += module_text(module) +
-            fmt::format("[[projection]]\nfrom = 'm{}'\nto = 'm{}'\nconnect = 'one_to_one'\nweight = 0.1\n"
-                        "delay = 20\n",
-                        module, (module + 1) % kRingModules);
+            fmt::format(
+                "[[projection]]\nfrom = 'm{}'\nto = 'm{}'\nconnect = 'one_to_one'\nweight = 0.1\n"
+                "delay = 20\n",
+                module, (module + 1) % kRingModules);
   }
   Setup setup{.id = 1, .numerics = kNumericsVersion, .model = parse_model(text)};
   setup.options = {.end = 100'000, .paced = paced, .quiet_reserves_from = 0};
   for (NodeId node = 0; node < kManyNodes; ++node)
     setup.nodes.push_back({.name = fmt::format("n{}", node), .threads = 2, .machine = node});
-  for (ModuleId module = 0; module < kRingModules; ++module) setup.plan.homes.push_back({2 * module, 2 * module + 1});
+  for (ModuleId module = 0; module < kRingModules; ++module)
+    setup.plan.homes.push_back({2 * module, 2 * module + 1});
   setup.plan.work.assign(kRingModules, 0.1);
   setup.plan.bytes.assign(kRingModules, 3e6);
   setup.plan.members = {kManyNodes - 3, kManyNodes - 2, kManyNodes - 1};
@@ -51,7 +53,8 @@ class LargeRun : public Brains {
     world[node].start([&](Host& host) { return Node::open(host, identity); });
   }
 
-  // From the loss of those machines until ticks are saved that none of them had. No other may count as failed.
+  // From the loss of those machines until ticks are saved that none of them had. No other may count as
+  // failed.
   Nanos pause_without(const std::set<NodeId>& lost, Nanos limit = 5 * kSecond) {
     const Nanos began = world.now();
     const Tick unseen = saved() + 2 * kLongestReach;
