@@ -111,9 +111,12 @@ class ModuleEngine final : public Engine {
   Upcoming state_of(NeuronRange band) const;
   void fire_sources(Step step, const Slice& slice, Workspace& workspace, std::vector<NeuronId>& fired) const;
   void advance_band(Step step, const Slice& slice, NeuronRange band, Workspace& workspace,
-                    std::vector<NeuronId>& fired, LastInput last = {}, BandSums* left = nullptr);
+                    std::vector<NeuronId>& fired, const LastInput& of_band = {}, BandSums* left = nullptr);
   bool add_last_input(const Segment& segment, Step taken_in, Workspace& workspace, CellState& state,
                       LastInput& last) const;
+  bool is_driven_hard(const Segment& segment, Step taken_in) const {
+    return taken_in >= first_tick_ * steps_ && segment.stimuli.strong_noises.is_any_on(taken_in);
+  }
   void deal_by_step(std::span<const NeuronId> spikes);
   void close_step(Step step, const std::vector<NeuronId>& fired);
   void close_round();
@@ -157,8 +160,8 @@ class ModuleEngine final : public Engine {
   BandStates band_states_{state_, layout_, threads_};
   std::vector<CellGroup> groups_;  // by population
   // Whether all can add a LastInput themselves.
-  const bool cells_take_input_ = std::ranges::none_of(
-      groups_, [](const CellGroup& group) { return group.own || group.has_fine_steps(); });
+  const bool cells_take_input_ =
+      std::ranges::none_of(groups_, [](const CellGroup& group) { return group.own != nullptr; });
   Sources sources_;
   const Intake no_intake_;  // what the steps after a tick's first take in: an empty sample for each sensor
   SourceSensors source_sensors_;

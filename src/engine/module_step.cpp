@@ -42,10 +42,9 @@ struct EndOfWorkAhead {
   Parallel& parallel;
 };
 
-void fold_last_sums(NeuronRange slots, LastInput& last, CellState& state) {
+void fold_by_sign(NeuronRange slots, auto& addends, CellState& state) {
   for (const bool inhibitory : {false, true}) {
-    fold_sums(slots, last.sums[inhibitory ? 1 : 0], state.input(inhibitory));
-    fold_sums(slots, std::exchange(last.wide_sums[inhibitory ? 1 : 0], {}), state.input(inhibitory));
+    fold_sums(slots, std::exchange(addends[inhibitory ? 1 : 0], {}), state.input(inhibitory));
   }
 }
 
@@ -332,21 +331,24 @@ bool ModuleEngine::add_last_input(const Segment& segment, Step taken_in, Workspa
                                   CellState& state, LastInput& last) const {
   const auto& [group, slots, stimuli] = segment;
   const bool has_begun = taken_in >= first_tick_ * steps_;
-  if (has_begun && (last.has_short_sums() || last.has_wide_sums()) && can_take(*group, last)) {
+  if (last.has_short_sums() && group->has_fine_steps()) fold_by_sign(slots, last.sums, state);
+  if (last.has_short_sums()) fold_by_sign(slots, last.wide_sums, state);
+  if (has_begun && (last.has_short_sums() || last.has_wide_sums())) {
     if (const std::optional<Addend> noise =
             stimuli_.noise_as_addend(stimuli, taken_in, slots, workspace.noise.data())) {
       last.noise = *noise;
       return true;
     }
   }
-  fold_last_sums(slots, last, state);
+  fold_by_sign(slots, last.sums, state);
+  fold_by_sign(slots, last.wide_sums, state);
   if (has_begun) stimuli_.add_noise(stimuli, taken_in, slots, state);
   return false;
 }
 
 // Once the static synapses have delivered to it, but for `last` or what is `left`. Appends to `fired`.
 void ModuleEngine::advance_band(Step step, const Slice& slice, NeuronRange band, Workspace& workspace,
-                                std::vector<NeuronId>& fired, LastInput last, BandSums* left) {
+                                std::vector<NeuronId>& fired, const LastInput& of_band, BandSums* left) {
   const Tick tick = step / steps_;
   CellState& state = band_states_.at(band.first);
   OpenTick& shared = open_ticks_[tick % 2];
@@ -354,9 +356,10 @@ void ModuleEngine::advance_band(Step step, const Slice& slice, NeuronRange band,
   for (auto segment = std::ranges::lower_bound(slice.segments, band.first, {}, first_slot);
        segment != slice.segments.end() && segment->slots.first < band.last; ++segment) {
     const auto& [group, slots, stimuli] = *segment;
+    LastInput last = of_band.within(slots);
     if (left != nullptr) {
       left->find(slots, last);
-      if (!learning_.empty() || projection_changes_.delivers()) fold_last_sums(slots, last, state);
+      if (!learning_.empty() || projection_changes_.delivers()) fold_by_sign(slots, last.wide_sums, state);
     }
     learning_.deliver(lag_of(group->cell), slots, workspace.delivery.space, state);
     if (fresh_input_)
@@ -366,12 +369,15 @@ void ModuleEngine::advance_band(Step step, const Slice& slice, NeuronRange band,
     const bool is_left = add_last_input(*segment, taken_in, workspace, state, last);
     const Column currents = stimuli_.currents(stimuli, step, shared.sensor_currents, slots,
                                               group->terms[Term::kOffset], workspace.currents.data());
+    const bool is_driven = is_driven_hard(*segment, taken_in);
+    if (is_driven && !is_driven_hard(*segment, taken_in - 1))
+      std::fill_n(state.remainder(false) + slots.first, slots.size(), 0);
     NeuronId* const spikes = workspace.fired.data();
     fired.insert(fired.end(), spikes,
-                 group->own
-                     ? group->own->advance(step, slots, currents, state,
-                                           fresh_input_ ? &fresh_input_->state() : nullptr, spikes)
-                     : advance_cells(*group, slots, currents, state, spikes, is_left ? &last : nullptr));
+                 group->own ? group->own->advance(step, slots, currents, state,
+                                                  fresh_input_ ? &fresh_input_->state() : nullptr, spikes)
+                            : advance_cells(*group, slots, currents, state, spikes, is_left ? &last : nullptr,
+                                            is_driven));
   }
   if (left != nullptr) left->end();
   if (precedes_digest(tick) && step + 1 == (tick + 1) * steps_) {

@@ -322,14 +322,22 @@ constexpr std::array kByCell = {kAdvance<CurrentBased<Exponential, kFine>, kKeep
                                 kAdvance<CurrentBased<Alpha, kFine>, kKeeps, kTakes>,
                                 kAdvance<ConductanceBased<Alpha>, kKeeps, kTakes>};
 
+template <bool kFine, bool kKeeps>
+const auto& kernels_for(const LastInput* last) {
+  if (last == nullptr) return kByCell<kFine, kKeeps>;
+  if constexpr (!kFine) {
+    if (last->has_short_sums()) return kByCell<kFine, kKeeps, Takes::kShortSums>;
+  }
+  return kByCell<kFine, kKeeps, Takes::kWideSums>;
+}
+
 NeuronId* advance(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
-                  NeuronId* fired, const LastInput* last) {
-  const auto& whole = last != nullptr ? kByCell<false, false, Takes::kShortSums> : kByCell<false, false>;
-  const auto& fine = !group.keeps_remainders ? kByCell<true, false>
-                     : last == nullptr       ? kByCell<true, true>
-                                             : kByCell<true, true, Takes::kWideSums>;
-  const Kernels& kernels = (group.has_fine_steps() ? fine : whole)[static_cast<std::size_t>(group.cell)];
-  return kernels[group.varies ? 1 : 0](group, slots, currents, state, fired, last);
+                  NeuronId* fired, const LastInput* last, bool driven) {
+  const auto& by_cell = !group.has_fine_steps()             ? kernels_for<false, false>(last)
+                        : group.keeps_remainders && !driven ? kernels_for<true, true>(last)
+                                                            : kernels_for<true, false>(last);
+  return by_cell[static_cast<std::size_t>(group.cell)][group.varies ? 1 : 0](group, slots, currents, state,
+                                                                             fired, last);
 }
 
 void add(NeuronRange slots, float current, float* currents, std::uint32_t origin) {
@@ -348,15 +356,11 @@ namespace myelin::engine {
 HWY_EXPORT(advance);
 HWY_EXPORT(add);
 
-bool can_take(const CellGroup& group, const LastInput& last) {
-  if (group.own) return false;
-  return group.has_fine_steps() ? group.keeps_remainders && !last.has_short_sums() : !last.has_wide_sums();
-}
-
 NeuronId* advance_cells(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
-                        NeuronId* fired, const LastInput* last) {
-  MYELIN_CHECK(last == nullptr || can_take(group, *last));
-  return HWY_DYNAMIC_DISPATCH(advance)(group, slots, currents, state, fired, last);
+                        NeuronId* fired, const LastInput* last, bool driven) {
+  MYELIN_CHECK(last == nullptr || !last->has_short_sums() ||
+               !(group.has_fine_steps() || last->has_wide_sums()));
+  return HWY_DYNAMIC_DISPATCH(advance)(group, slots, currents, state, fired, last, driven);
 }
 
 void add_current(NeuronRange slots, float current, float* currents, std::uint32_t origin) {

@@ -5,13 +5,11 @@
 
 namespace myelin::engine {
 
-// Whether its cells can add that input as they advance.
-bool can_take(const CellGroup& group, const LastInput& last);
-
 // Advances some slots of one population by a step. Appends the neurons that fire to `fired`, which has room
-// for 16 more than can, and returns its new end.
+// for 16 more than can, and returns its new end. They add `last` on their way, which may have short sums
+// only if they have no fine steps, and then no others. If they are `driven` hard, `v` needs no remainder.
 NeuronId* advance_cells(const CellGroup& group, NeuronRange slots, Column currents, CellState& state,
-                        NeuronId* fired, const LastInput* last = nullptr);
+                        NeuronId* fired, const LastInput* last, bool driven);
 
 // Adds `current` to currents[slot - origin] for a range of slots.
 void add_current(NeuronRange slots, float current, float* currents, std::uint32_t origin);

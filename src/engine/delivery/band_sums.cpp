@@ -22,7 +22,7 @@ void BandSums::find(NeuronRange slots, LastInput& last) {
   last.wide_sums = {};
   for (const auto [reached, inhibitory, unit] : runs_) {
     if (!is_empty(overlap(reached, slots)))
-      last.wide_sums[inhibitory ? 1 : 0] = {first(inhibitory), origin_, unit};
+      last.wide_sums[inhibitory ? 1 : 0] = {first(inhibitory), origin_, unit, reached};
   }
 }
 

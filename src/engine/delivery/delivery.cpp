@@ -328,8 +328,9 @@ void Delivery::fold_band(Step step, NeuronRange slots, Workspace& workspace, Cel
       return summed_[part->channel].planned.inhibitory == sign;
     };
     const PartialSums& part = **first;
-    if (last != nullptr && end == first + 1 && part.is_short && !is_empty(overlap(part.touched, slots)) &&
-        !channels_.has_lag(slots, 1 - channel.lag) && std::none_of(end, workspace.parts.end(), is_later)) {
+    const bool comes_last = last != nullptr && !channels_.has_lag(slots, 1 - channel.lag) &&
+                            std::none_of(end, workspace.parts.end(), is_later);
+    if (comes_last && end == first + 1 && part.is_short && !is_empty(overlap(part.touched, slots))) {
       last->sums[channel.inhibitory ? 1 : 0] = {reinterpret_cast<const std::uint16_t*>(part.sums),
                                                 part.origin, unit * static_cast<float>(1U << part.shift)};
       if (part.in_cache_of == &workspace.space && part.touched.last <= slots.last)
@@ -338,11 +339,12 @@ void Delivery::fold_band(Step step, NeuronRange slots, Workspace& workspace, Cel
       continue;
     }
     const auto carries = scaled != nullptr ? SumSpace::Carries::kCounted : SumSpace::Carries::kOneByOne;
+    WideAddend* const left = comes_last ? &last->wide_sums[channel.inhibitory ? 1 : 0] : nullptr;
     for (const LagRun& run : channels_.lag_runs()) {
       if (run.lag != channel.lag || is_empty(overlap(slots, run.slots))) continue;
       state.for_each_inlet(channel.receptors, channel.inhibitory, overlap(slots, run.slots),
                            [&](NeuronRange some, std::span<const Inlet> inlets) {
-                             workspace.space.fold({first, end}, some, unit, inlets, carries);
+                             workspace.space.fold({first, end}, some, unit, inlets, carries, left);
                            });
     }
     first = end;

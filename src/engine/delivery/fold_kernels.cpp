@@ -112,7 +112,8 @@ void fold_sums(NeuronRange slots, const Addend& addend, float* inputs) {
 }
 
 void fold_sums(NeuronRange slots, const WideAddend& addend, float* inputs) {
-  if (addend.sums != nullptr) fold_sums(slots, {addend.sums, addend.origin, true}, addend.unit, inputs);
+  if (addend.sums != nullptr)
+    fold_sums(overlap(slots, addend.touched), {addend.sums, addend.origin, true}, addend.unit, inputs);
 }
 
 }  // namespace myelin::engine

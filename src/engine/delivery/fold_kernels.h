@@ -38,6 +38,7 @@ struct WideAddend {
   std::uint32_t* sums = nullptr;
   std::uint32_t origin = 0;
   float unit = 0;
+  NeuronRange touched;  // The band's other sums are zero.
 };
 
 // The last that cells get in a step. They can add it on their way through the state, which saves a pass for
@@ -45,6 +46,14 @@ struct WideAddend {
 struct LastInput {
   bool has_short_sums() const { return sums[0].counts != nullptr || sums[1].counts != nullptr; }
   bool has_wide_sums() const { return wide_sums[0].sums != nullptr || wide_sums[1].sums != nullptr; }
+  // Without the sums that miss these slots.
+  LastInput within(NeuronRange slots) const {
+    LastInput some = *this;
+    for (WideAddend& addend : some.wide_sums) {
+      if (is_empty(overlap(addend.touched, slots))) addend = {};
+    }
+    return some;
+  }
 
   std::array<Addend, 2> sums;           // the second inhibits
   std::array<WideAddend, 2> wide_sums;  // or these

@@ -62,7 +62,7 @@ void SumSpace::spill(const PartialSums& from, PartialSums& to) {
 }
 
 void SumSpace::fold(std::span<const PartialSums* const> parts, NeuronRange slots, float unit,
-                    std::span<const Inlet> inlets, Carries adding) {
+                    std::span<const Inlet> inlets, Carries adding, WideAddend* left) {
   const auto reached = [&](const PartialSums* part) { return overlap(part->touched, slots); };
   const auto takes_more = [&](const PartialSums* part) {
     return part->in_cache_of == this && !part->is_short;
@@ -84,16 +84,20 @@ void SumSpace::fold(std::span<const PartialSums* const> parts, NeuronRange slots
   for (const PartialSums* part : parts) {
     if (part != base && !is_empty(reached(part))) join_sums(reached(part), view_of(*part), total, carries_);
   }
-  for (const Inlet& inlet : inlets) {
-    SumsView read = total;
-    read.clears &= &inlet == &inlets.back();
-    fold_sums(all, read, unit * inlet.factor, inlet.inputs);
-  }
   for (const PartialSums* part : parts) {
     if (is_empty(reached(part))) continue;
     std::ranges::copy_if(part->carries, std::back_inserter(carries_),
                          [&](std::uint32_t slot) { return slot - slots.first < slots.size(); });
     if (part->in_cache_of == this) note_cleared(*part, reached(part).size());
+  }
+  if (left != nullptr && base != nullptr && takes_more(base) && carries_.empty()) {
+    *left = {base->sums, base->origin, unit, all};
+    return;
+  }
+  for (const Inlet& inlet : inlets) {
+    SumsView read = total;
+    read.clears &= &inlet == &inlets.back();
+    fold_sums(all, read, unit * inlet.factor, inlet.inputs);
   }
   const auto carry = [&](std::uint32_t slot, std::uint32_t times) {
     for (const auto [inputs, factor] : inlets)

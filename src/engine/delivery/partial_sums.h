@@ -44,8 +44,9 @@ class SumSpace {
   // For its own sums that nothing will read again, and that have not been folded.
   void release(const PartialSums& part) { release(uses_[part.index]); }
   // Joins a channel's `parts`, of any threads, in some slots of one band, and adds them to each inlet.
+  // If it can, it leaves that to the cells instead, in `left`. They must have done it before the next open().
   void fold(std::span<const PartialSums* const> parts, NeuronRange slots, float unit,
-            std::span<const Inlet> inlets, Carries adding = Carries::kOneByOne);
+            std::span<const Inlet> inlets, Carries adding = Carries::kOneByOne, WideAddend* left = nullptr);
 
  private:
   struct Memory {

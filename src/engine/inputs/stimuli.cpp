@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "engine/cells/cell_kernels.h"
 #include "engine/random/noise_kernels.h"
+#include "model/cells.h"
 #include "model/limits.h"
 
 namespace myelin::engine {
@@ -28,6 +29,18 @@ Timetable timetable(const std::vector<Input>& inputs, NeuronRange slots) {
   std::vector<Timetable::Entry> entries;
   for (const std::uint32_t index : reaching(inputs, slots)) entries.push_back({&inputs[index].spec, index});
   return Timetable(std::move(entries));
+}
+
+// How far excitatory Poisson input moves `v` in a step, in mV and on average. 0 for cells that adapt, whose
+// second variable needs its remainder all the same.
+double rise_in_step(const Stimulus& stimulus, const Population& population, std::uint32_t steps) {
+  if (population.own) return 0;
+  const CellSpec& cell = spec_of(population.cell);
+  if (cell.membrane != MembraneKind::kCurrent && cell.membrane != MembraneKind::kConductance) return 0;
+  const auto mean = [&](const char* name) { return population.params.at(name).mean(); };
+  double rise = stimulus.rate / 1000 / steps * std::max(stimulus.amplitude, 0.0);
+  if (cell.synapse != SynapseKind::kDelta) rise *= mean("tau_syn_E") / mean("cm");
+  return cell.has_conductances() ? rise * (mean("e_rev_E") - mean("v_rest")) : rise;
 }
 
 }  // namespace
@@ -59,7 +72,7 @@ bool draws_in_two_stages(const Stimulus& stimulus, std::uint32_t steps, std::uin
 
 Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const SlotLayout& layout,
                  std::uint32_t numerics)
-    : steps_(model.modules[module].steps) {
+    : layout_(layout), numerics_(numerics), steps_(model.modules[module].steps) {
   for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) {
     const Stimulus& stimulus = model.stimuli[index];
     if (stimulus.to.module != module) continue;
@@ -84,7 +97,20 @@ Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module
 }
 
 Stimuli::Selection Stimuli::select(NeuronRange slots) const {
-  return {timetable(noises_, slots), timetable(currents_, slots), reaching(sensors_, slots)};
+  constexpr double kStrongRise = 0.01;  // 10,000 times what a step rounds off within 32 mV of rest
+  std::vector<Timetable::Entry> strong;
+  for (const std::uint32_t index : reaching(noises_, slots)) {
+    const Noise& noise = noises_[index];
+    const std::size_t population = layout_.population_at(slots.first);
+    const NeuronRange whole = layout_.slots_of_population(population);
+    std::uint32_t covered = 0;
+    noise.slots.for_each(whole, [&](Runs::Run run) { covered += run.slots.size(); });
+    if (numerics_ >= 4 && steps_ > 1 && covered == whole.size() &&
+        rise_in_step(noise.spec, layout_.module().populations[population], steps_) >= kStrongRise)
+      strong.push_back({&noise.spec, index});
+  }
+  return {timetable(noises_, slots), timetable(currents_, slots), reaching(sensors_, slots),
+          Timetable(std::move(strong))};
 }
 
 void Stimuli::hold(const std::vector<std::vector<float>>& samples) {

@@ -20,6 +20,9 @@ class Stimuli {
     Timetable noises;
     Timetable currents;
     std::vector<std::uint32_t> sensors;
+    // Those that move all of the population so far in a step that rounding `v` is nothing beside it. It then
+    // keeps no remainder, which would be a quarter of the state that each step reads and writes.
+    Timetable strong_noises;
   };
 
   Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const SlotLayout& layout,
@@ -82,6 +85,8 @@ class Stimuli {
     std::size_t first_held;
   };
 
+  const SlotLayout& layout_;
+  const std::uint32_t numerics_;
   std::uint32_t steps_;  // in a tick
   std::vector<Noise> noises_;
   std::vector<Current> currents_;

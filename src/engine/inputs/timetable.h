@@ -20,6 +20,7 @@ class Timetable {
 
   // Their indices, ascending, since the order of a sum decides its bits. Valid until this thread's next call.
   std::span<const std::uint32_t> on(Step step) const;
+  bool is_any_on(Step step) const { return !entries_.empty() && !on(step).empty(); }
 
  private:
   std::vector<Entry> entries_;  // by start: an interval tree, in which the middle of a range is its root
