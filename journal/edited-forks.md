@@ -15,7 +15,7 @@ Only the chosen one of each row was built.
 | the ticks before the fork | the run begins at the start of a chunk, its modules are dormant until the fork's tick, and readers begin there | any tick as a first tick, which over a hundred files assume to be aligned. Translating the parent's record, which no replay could compute. Counting from 0, unlike every other fork |
 | translating a state | once, in the command, from engine to engine. Nodes load a plain checkpoint | on each node, which would have to keep the parent's model and engine too |
 | shifted indices | each module, projection and stimulus keeps the index that keys its draws | asking users for a `seed` on each projection before they train |
-| another rule | the projection lists its present weights, and the model remembers its declared wiring for the next edit | setting weights by an intervention, after which a static projection adds its events one by one |
+| another rule | one that learns keeps its declared wiring, and has its present weights in the carried state. Any other lists them, and the model remembers its declared wiring for the next edit | setting weights by an intervention, after which a static projection adds its events one by one |
 | other populations in a module | refused | carrying cells by name. The module's bands would change, and so would the targets of its redrawn synapses |
 | an undeclared lesion | the fork adds the declaration, which is an edit | adding a stream to an ordinary fork, whose inherited blocks and digests have none |
 
@@ -38,8 +38,7 @@ The first tests changed one thing once, and compared with the parent. These need
 | feedback ended an own cell's refractory periods | its arrays were matched by their number | they are matched by role, and another kind of refractoriness is refused |
 | `lesions()` lacked a lasting lesion | an expired one was shortened to 0, which ends lesions | it is left out |
 | `reset(keep="v")` kept refractory periods | the countdown is stored in `v` | such cells go to `v_reset` |
-
-Not mended: after a change of rule, `reset(keep=None)` gives the listed weights and not the declared ones. That needs both in the model.
+| after a change of rule, `reset(keep=None)` gave the weights of the fork's first tick | the model listed those in place of the declared ones | the command sets them in the heir's engine, as an intervention would, and only the state has them |
 
 ## What comes next
 

@@ -25,8 +25,11 @@ py::tuple describe_each(const Items& items, const Describe& describe) {
 
 py::dict describe_module(const ModuleSpec& module) {
   const auto describe = [](const Population& population) {
-    std::optional<std::pair<std::uint32_t, std::uint32_t>> shape;
-    if (population.shape) shape = {population.shape->rows, population.shape->columns};
+    py::object shape = py::none();
+    if (const std::optional<Shape>& grid = population.shape) {
+      shape = grid->maps == 1 ? py::tuple(py::make_tuple(grid->rows, grid->columns))
+                              : py::tuple(py::make_tuple(grid->maps, grid->rows, grid->columns));
+    }
     return py::dict("name"_a = population.name, "first"_a = population.neurons.first,
                     "size"_a = population.neurons.size(), "cell"_a = spec_of(population).name,
                     "record"_a = population.record, "shape"_a = shape);

@@ -64,14 +64,8 @@ using Members = py::array_t<NeuronId, py::array::c_style | py::array::forcecast>
 // Of synapses that are in order of source, target and delay.
 py::array synapse_keys(const Members& sources, const Members& targets) {
   std::vector<std::uint64_t> keys;
-  for (py::ssize_t index = 0, twin = 0; index < sources.size(); ++index) {
-    const bool repeats =
-        index > 0 && sources.at(index) == sources.at(index - 1) && targets.at(index) == targets.at(index - 1);
-    twin = repeats ? twin + 1 : 0;
-    if (twin == kMostTwins)
-      throw InputError("weights cannot be set one by one where over 65536 synapses join two cells");
-    keys.push_back(synapse_key(sources.at(index), targets.at(index), twin));
-  }
+  for (py::ssize_t index = 0; index < sources.size(); ++index)
+    append_key(sources.at(index), targets.at(index), keys);
   return to_array(std::move(keys));
 }
 

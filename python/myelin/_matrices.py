@@ -10,6 +10,8 @@ from ._core import InputError
 from ._neuron_values import Values
 from ._units import bare
 
+MOST_NUMBERS_IN_TEXT = 10_000
+
 
 @dataclass(frozen=True, eq=False)
 class Matrix(Values):

@@ -16,12 +16,11 @@ from numpy.lib.format import write_array_header_1_0
 
 from . import _core
 from ._core import InputError
-from ._matrices import Matrix
+from ._matrices import MOST_NUMBERS_IN_TEXT, Matrix
 from ._neuron_values import SpikeTicks, Values
 from .rules import Synapses
 
 _ROWS_AT_ONCE = 100_000
-_MOST_NUMBERS_IN_TEXT = 10_000
 
 
 class Table(dict[str, Any]):
@@ -52,7 +51,7 @@ class ModelFiles:
         self._root, self._file = root, file
         # No two models' names give the same prefix.
         self._prefix = f"{file.stem}-" if file.suffix == ".toml" else f"{file.name}."
-        self._in_binary = _count_numbers(root) > _MOST_NUMBERS_IN_TEXT
+        self._in_binary = _count_numbers(root) > MOST_NUMBERS_IN_TEXT
         self._arrays: list[Values] = []
         self._numbers = 0
         self._lists: dict[str, Table] = {}  # by the name of their file
@@ -146,7 +145,7 @@ class ModelFiles:
         if not isinstance(value, Values):
             return value
         if not self._in_binary and not (
-            isinstance(value, Matrix) and value.numbers.size > _MOST_NUMBERS_IN_TEXT
+            isinstance(value, Matrix) and value.numbers.size > MOST_NUMBERS_IN_TEXT
         ):
             return value.as_text()
         start, self._numbers = self._numbers, self._numbers + len(value.numbers)

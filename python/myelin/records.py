@@ -22,7 +22,9 @@ class PopulationInfo:
     size: int
     cell: str
     record: bool
-    shape: tuple[int, int] | None  # rows and columns; the neurons lie in row order
+    shape: (
+        tuple[int, ...] | None
+    )  # rows and columns, after maps if there are several; the neurons lie in row order
 
 
 @dataclass(frozen=True)

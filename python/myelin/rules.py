@@ -1,14 +1,16 @@
 """Distributions and connection rules, as the model file has them. A connectome takes matrices in them."""
 
 import os
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._core import InputError
+from ._matrices import MOST_NUMBERS_IN_TEXT, Matrix
 from ._units import bare
 
 Distribution = dict[str, Any]
@@ -81,6 +83,26 @@ def fixed_total(count: ArrayLike) -> Rule:
 def gaussian(sigma: float, outdegree: int) -> Rule:
     """Targets around each source's place on the unit square. Both populations need a shape."""
     return {"gaussian": {"sigma": sigma, "outdegree": outdegree}}
+
+
+def convolution(
+    kernel: ArrayLike, *, stride: int | Sequence[int] = 1, padding: int | Sequence[int] | Literal["same"] = 0
+) -> Rule:
+    """As PyTorch's conv2d, with a kernel of shape (target maps, source maps, rows, columns).
+
+    Both populations need a shape. A side for maps may be left out where a population has only one.
+    """
+    kernel = bare(kernel)
+    if np.ma.is_masked(kernel):
+        raise InputError("a kernel takes numbers, not masked ones: use filled(0)")
+    try:
+        weights = np.array(kernel, np.float64)
+    except (TypeError, ValueError) as error:
+        raise InputError(f"a kernel is an array of numbers: {error}") from None
+    keys: dict[str, Any] = {"kernel": weights}
+    if weights.size > MOST_NUMBERS_IN_TEXT:
+        keys = {"kernel": Matrix(weights.ravel(), weights.shape[-1]), "shape": weights.shape}
+    return {"convolution": {**keys, "stride": stride, "padding": padding}}
 
 
 def from_file(path: str | os.PathLike[str]) -> Rule:

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "engine/engine.h"
+#include "model/projection_change.h"
 
 namespace myelin {
 
@@ -13,6 +14,9 @@ struct Kinship {
   Origins projections;
   Origins sensors;
   Origins actuators;
+  // Of projections that learn by another rule now. The model declares their weights, for a reset. Their keys
+  // are the engine's.
+  std::vector<ProjectionChange> kept_weights;
 };
 
 // What one of the parent's links has carried in one of the last kMaxDelay + 1 ticks.

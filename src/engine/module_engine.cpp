@@ -104,6 +104,9 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
       if (link < links_.size())
         origins.push_back({&histories_[link], (links_[link]->reach - 1) * steps_ + 1});
     }
+    for (InputChannels::Origin& origin : origins) {
+      if (group.scattered) origin.history = &origin.history->among(group);
+    }
     return origins;
   };
   for (std::size_t index = 0; const std::uint32_t projection : projections) {
@@ -126,8 +129,10 @@ InputChannels ModuleEngine::connect(const Model& model, const Wiring& wiring, Mo
       if (steps_ == 1) channels.add(added, origins);
       for (SliceInput& input : slice_inputs_) input.add(added, origins);
       const NeuronRange targets = layout_.own_among(added.targets);
-      if (!is_empty(targets) &&
-          std::ranges::count(origins, &histories_.back(), &InputChannels::Origin::history) > 0)
+      const auto is_own = [&](InputChannels::Origin origin) {
+        return &origin.history->whole() == &histories_.back();
+      };
+      if (!is_empty(targets) && std::ranges::any_of(origins, is_own))
         longest_round_ = std::min(longest_round_, added.min_delay + (channels.has_lag(targets, 0) ? 0 : 1));
       projection_changes_.add(projection, bundles_.back(), origins);
       if (fresh_input_) fresh_input_->add(bundles_.back(), origins);

@@ -90,6 +90,11 @@ void ModuleEngine::take_cells(const ModuleEngine& parent) {
 }
 
 void ModuleEngine::take_over(const ModuleEngine& parent, const Kinship& kinship, const SentSpikes& sent) {
+  if (!kinship.kept_weights.empty()) {
+    for (const ProjectionChange& change : kinship.kept_weights) learning_.amend(change, {});
+    learning_.settle(tick_ * steps_, no_intake_);
+    learning_.begin_anew(tick_ * steps_, learnt_);
+  }
   first_tick_ = parent.first_tick_;
   seeds_.reset = parent.seeds_.reset;
   interventions_.take_over(parent.interventions_, kinship.projections, tick_ * steps_);

@@ -161,8 +161,26 @@ class CarriedInputs {
       fmt::format("a fork with an edited model can carry at most 1 GiB over, and {} take more", what));
 }
 
-void list_weights(const RunFolder& parent, std::uint32_t origin, Model& model, std::uint32_t index,
+ProjectionChange change_to(const SynapseList& list, std::uint32_t projection) {
+  ProjectionChange change{projection};
+  std::vector<std::tuple<NeuronId, std::uint16_t, float>> synapses;  // target, delay and weight
+  for (const NeuronId source : list.sources) {
+    synapses.clear();
+    for (const std::uint64_t& packed : list.of(source))
+      synapses.emplace_back(NeuronId{unpacked(packed).target}, list.delay(packed), unpacked(packed).weight);
+    std::ranges::stable_sort(synapses, {},
+                             [](const auto& each) { return std::pair(get<0>(each), get<1>(each)); });
+    for (const auto& [target, delay, weight] : synapses) {
+      append_key(source, target, change.synapses);
+      change.weights.push_back(weight);
+    }
+  }
+  return change;
+}
+
+void keep_weights(const RunFolder& parent, std::uint32_t origin, ModelEdit& edit, std::uint32_t index,
                   unsigned threads, const SavedSynapses::Listener& listener) {
+  Model& model = edit.model;
   Projection& projection = model.projections[index];
   if (projection.synapses() > limits::kListedSynapses)
     refuse_size("the weights of " + describe_projection(model, index));
@@ -193,6 +211,8 @@ void list_weights(const RunFolder& parent, std::uint32_t origin, Model& model, s
           listed.plasticity ? listed_weight_fault(listed.list, *listed.plasticity) : std::nullopt)
     throw InputError(fmt::format("{} cannot keep its weights under the new rule: {}",
                                  describe_projection(model, index), *fault));
+  if (projection.learns())
+    return edit.kinship.kept_weights.push_back(with_spanned_targets(change_to(listed.list, index), model));
   projection = std::move(listed);
 }
 
@@ -270,8 +290,10 @@ std::vector<entry::Seal> carry_over(const RunFolder& parent, ModelEdit& edit, un
     const bool draws_others =
         before.rule != Rule::kList && before.weight.kind != Distribution::Kind::kConstant &&
         before.plasticity.has_value() != edit.model.projections[index].plasticity.has_value();
-    if (before.learns() || draws_others || inputs.changed.contains(origin))
-      list_weights(parent, origin, edit.model, index, threads, listener);
+    // An earlier edit may have listed other weights than the declared ones.
+    const bool leaves_list = before.rule == Rule::kList && edit.model.projections[index].learns();
+    if (before.learns() || draws_others || leaves_list || inputs.changed.contains(origin))
+      keep_weights(parent, origin, edit, index, threads, listener);
   }
   carry_states(parent, edit, threads, memory, listener);
   return seals;

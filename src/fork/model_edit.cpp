@@ -75,14 +75,14 @@ void check_populations(const ModuleSpec& former, const ModuleSpec& module) {
 
 Digest wiring_of(const Projection& projection) {
   const auto& [from, to, rule, count, probability, weight, min_delay, max_delay, list, seed, rows_apart,
-               weight_seed, sigma, plasticity, normal_delay, receptors] = projection;
+               weight_seed, sigma, plasticity, normal_delay, receptors, convolution] = projection;
   return hash_of(rule, count, probability, weight, min_delay, max_delay, list, seed, weight_seed, sigma,
-                 normal_delay, receptors);
+                 normal_delay, receptors, convolution);
 }
 
 std::string name_of(const Model& model, const Group& group) {
   const ModuleSpec& module = model.modules[group.module];
-  if (group.ranges.size() > 1) return module.name;
+  if (group.ranges.size() > 1 && !group.scattered) return module.name;
   return module.name + '.' + population_of(module, group.ranges[0].first).name;
 }
 
@@ -179,11 +179,13 @@ class Comparison {
         continue;
       }
       Projection& projection = model_.projections[index];
-      // The parent's may list the weights that an earlier edit has kept.
-      Projection kept = parent_.projections[*origin];
-      std::tie(kept.from, kept.to, kept.plasticity) =
-          std::tie(projection.from, projection.to, projection.plasticity);
-      projection = std::move(kept);
+      // The parent's may list the weights that an earlier edit has kept. A new rule has them in its state.
+      if (kinship_.projections[index] || !projection.learns()) {
+        Projection kept = parent_.projections[*origin];
+        std::tie(kept.from, kept.to, kept.plasticity) =
+            std::tie(projection.from, projection.to, projection.plasticity);
+        projection = std::move(kept);
+      }
       if (kinship_.projections[index]) continue;
       edit_.with_other_rule[index] = *origin;
       if (projection.plasticity)

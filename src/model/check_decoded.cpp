@@ -32,8 +32,7 @@ void check_spike_ticks(const Population& population) {
 void check_population(const Population& population) {
   MYELIN_WELL_FORMED(limits::is_valid_name(population.name) &&
                      static_cast<std::size_t>(population.cell) < cell_specs().size());
-  MYELIN_WELL_FORMED(!population.shape || std::uint64_t{population.shape->rows} * population.shape->columns ==
-                                              population.neurons.size());
+  MYELIN_WELL_FORMED(!population.shape || population.shape->places() == population.neurons.size());
   if (population.own) equations::check_decoded(*population.own);
   MYELIN_WELL_FORMED(population.own ? population.cell == kind_of(*population.own)
                                     : !spec_of(population.cell).name.empty());
@@ -83,13 +82,15 @@ void check_ranges(const Model& model, const Group& group, const Fits& fits, bool
   NeuronId next = group.ranges.front().first;
   for (const NeuronRange& range : group.ranges) {
     MYELIN_WELL_FORMED(range.first < range.last && range.last <= module.size());
-    if (may_scatter) next = std::max(next, range.first);
+    if (may_scatter || group.scattered) next = std::max(next, range.first);
     while (next < range.first && !fits(population_of(module, next).cell))
       next = population_of(module, next).neurons.last;
     const Population& population = population_of(module, range.first);
     MYELIN_WELL_FORMED(range.first == next && range.last <= population.neurons.last && fits(population.cell));
     next = range.last;
   }
+  MYELIN_WELL_FORMED(!group.scattered ||
+                     next <= population_of(module, group.ranges.front().first).neurons.last);
 }
 
 void check_group(const Model& model, const Group& group, bool may_scatter = false) {
@@ -152,15 +153,31 @@ void check_plasticity(const Model& model, const Projection& projection, const Pl
                      !plasticity_fault(projection, plasticity, model.sensors));
 }
 
+void check_convolution(const Model& model, const Projection& projection, const Convolution& convolution) {
+  for (const KernelAxis axis : {convolution.rows, convolution.columns}) {
+    MYELIN_WELL_FORMED(axis.size >= 1 && axis.stride >= 1 &&
+                       std::max(axis.stride, axis.padding) <= limits::kNeurons);
+  }
+  MYELIN_WELL_FORMED(convolution.kernel.size() <= limits::kKernelWeights);
+  for (const float weight : convolution.kernel) MYELIN_WELL_FORMED(limits::kAmplitude.hold(weight));
+  MYELIN_WELL_FORMED(!shape_fault(model.modules, projection) &&
+                     !convolution_fault(model.modules, projection));
+  MYELIN_WELL_FORMED(projection.count == convolved_synapses(model.modules, projection));
+}
+
 void check_projection(const Model& model, const Projection& projection) {
   check_group(model, projection.from);
   check_targets(model, projection.to);
   check_receptors(model, projection.to, projection.receptors);
-  MYELIN_WELL_FORMED(projection.rule <= Rule::kGaussian && limits::kProbability.hold(projection.probability));
+  MYELIN_WELL_FORMED(projection.rule <= Rule::kConvolution &&
+                     limits::kProbability.hold(projection.probability));
   MYELIN_WELL_FORMED(projection.rule != Rule::kGaussian ||
                      (limits::kPositive.hold(projection.sigma) && !shape_fault(model.modules, projection)));
   MYELIN_WELL_FORMED(projection.rule != Rule::kOneToOne || projection.from.size() == projection.to.size());
-  MYELIN_WELL_FORMED(projection.rule == Rule::kFixedTotal || projection.count <= limits::kDegree);
+  MYELIN_WELL_FORMED(projection.convolution.has_value() == (projection.rule == Rule::kConvolution));
+  if (projection.convolution) check_convolution(model, projection, *projection.convolution);
+  MYELIN_WELL_FORMED(projection.rule == Rule::kFixedTotal || projection.convolution ||
+                     projection.count <= limits::kDegree);
   MYELIN_WELL_FORMED(projection.synapses() <= limits::kSynapses);
   MYELIN_WELL_FORMED(projection.synapses() / projection.from.size() <= limits::kSynapsesOfASource);
   check_delays(delay_bounds(model.modules, projection.from, projection.to), projection.min_delay,
@@ -199,6 +216,7 @@ void check_sensors(const Model& model) {
     check_ranges(
         model, sensor.to, [&](Cell cell) { return sensor.drives(cell); },
         sensor.kind != Sensor::Kind::kLevel);
+    MYELIN_WELL_FORMED(sensor.kind != Sensor::Kind::kLevel || !sensor.to.scattered || sensor.channels == 1);
     if (sensor.takes_resets()) {
       MYELIN_WELL_FORMED(&sensor == &model.sensors.back() && sensor.name == kResetsName &&
                          sensor.channels == 1);

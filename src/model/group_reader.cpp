@@ -108,23 +108,14 @@ Group GroupReader::read(const Field& field) {
     if (name == modules_[group.module].name)
       field.must_be("a slice of a population, as in module.population[0:10]");
     group.ranges = chosen(field, group.ranges[0], text.substr(name.size()));
+    group.scattered = group.ranges.size() > 1;
   }
   ranges_read_ += group.ranges.size();
   if (ranges_read_ > limits::kGroupRanges) {
     field.fail(past_limit(limits::kGroupRanges, "populations in all of a model's groups together") +
-               (name.size() < text.size() && group.ranges.size() > 1
-                    ? ", where each run of scattered neurons counts"
-                    : ""));
+               (group.scattered ? ", where each run of scattered neurons counts" : ""));
   }
   return group;
-}
-
-Group GroupReader::unscattered(const Field& field, Group group) {
-  if (group.ranges.size() == 1 || field.text().find('[') == std::string::npos) return group;
-  field.fail(
-      "a projection, a modulator or a level takes whole populations or a slice [first:last]. To connect "
-      "scattered "
-      "cells, list their synapses");
 }
 
 Group GroupReader::read_targets(const Field& field) {

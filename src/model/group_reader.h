@@ -16,8 +16,6 @@ class GroupReader {
   Group read(const Field& field);
   // Without the spike sources, which take no input.
   Group read_targets(const Field& field);
-  // For a use of a group, read from that field, that needs neighbouring neurons.
-  static Group unscattered(const Field& field, Group group);
   const std::vector<ModuleSpec>& modules() const { return modules_; }
 
  private:

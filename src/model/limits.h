@@ -42,6 +42,7 @@ inline constexpr std::size_t kActuatorChannels = 16'384;
 // In one projection.
 inline constexpr std::int64_t kDegree = 1 << 24;
 inline constexpr std::uint32_t kModulatorChannels = 4096;  // of dopamine, each of which keeps a history
+inline constexpr std::int64_t kKernelWeights = 1 << 22;
 inline constexpr std::int64_t kSynapses = std::int64_t{1} << 34;
 // On average. The engine counts a source's synapses in 32 bits, which leaves room for chance.
 inline constexpr std::int64_t kSynapsesOfASource = 4'000'000'000;

@@ -38,11 +38,15 @@ constexpr bool responds_next_tick(Cell cell) {
          cell != Cell::kOwnAtOnce;
 }
 
-// A grid on the unit square, in row order, with a neuron in the middle of each field.
+// A grid on the unit square, in row order, with a neuron in the middle of each field. Only a convolution
+// joins several such maps, which lie one after another.
 struct Shape {
   std::uint32_t rows = 0;
   std::uint32_t columns = 0;
-  MYELIN_FIELDS(rows, columns)
+  std::uint32_t maps = 1;
+  static constexpr std::size_t kFixedFields = 2;
+  double places() const { return 1.0 * maps * rows * columns; }
+  MYELIN_FIELDS(rows, columns, maps)
 };
 
 struct Population {

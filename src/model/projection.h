@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "model/convolution.h"
 #include "model/plasticity.h"
 #include "model/synapse_list.h"
 
@@ -19,6 +20,7 @@ enum class Rule : std::uint8_t {
   kProbability,
   kList,
   kGaussian,
+  kConvolution,
 };
 
 // In the target's steps. A delay is drawn again while it lies outside the ends, and is then rounded.
@@ -38,9 +40,9 @@ struct Projection {
   Group from;
   Group to;
   Rule rule = Rule::kOneToOne;
-  std::uint64_t count = 0;  // of the three fixed rules, and kGaussian's outdegree
+  std::uint64_t count = 0;  // of the three fixed rules, kGaussian's outdegree, and kConvolution's synapses
   double probability = 0;
-  Distribution weight;  // unused by kList
+  Distribution weight;  // unused by kList and kConvolution
   // In the target's steps, with both ends included. For kList, the least and the greatest listed.
   std::uint16_t min_delay = 1;
   std::uint16_t max_delay = 1;
@@ -52,6 +54,7 @@ struct Projection {
   std::optional<Plasticity> plasticity;
   std::optional<NormalDelay> normal_delay;  // without it, drawn delays are uniform
   Receptors receptors;
+  std::optional<Convolution> convolution;
   // So that a static model has the bytes, and so the hash, that it had in runs already stored.
   static constexpr std::size_t kFixedFields = 13;
   const Modulator* modulating_spikes() const {
@@ -59,7 +62,8 @@ struct Projection {
   }
   bool learns() const { return plasticity && plasticity->changes_weights(); }
   // Whether targets are redrawn at each spike, from the same random words as the weights.
-  bool is_redrawn() const { return rule == Rule::kFixedOutdegree || rule == Rule::kFixedTotal; }
+  bool is_redrawn() const { return draws_targets() && !to.scattered; }
+  bool draws_targets() const { return rule == Rule::kFixedOutdegree || rule == Rule::kFixedTotal; }
   // For kProbability, the expected number.
   double synapses() const {
     const double sources = from.size();
@@ -75,6 +79,7 @@ struct Projection {
       case Rule::kFixedIndegree:
         return targets * static_cast<double>(count);
       case Rule::kFixedTotal:
+      case Rule::kConvolution:
         return static_cast<double>(count);
       case Rule::kProbability:
         return sources * targets * probability;
@@ -84,7 +89,7 @@ struct Projection {
     return static_cast<double>(list.size() + rows_apart);
   }
   MYELIN_FIELDS(from, to, rule, count, probability, weight, min_delay, max_delay, list, seed, rows_apart,
-                weight_seed, sigma, plasticity, normal_delay, receptors)
+                weight_seed, sigma, plasticity, normal_delay, receptors, convolution)
 };
 
 }  // namespace myelin

@@ -4,13 +4,12 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
+#include "model/members.h"
 #include "model/read_plasticity.h"
 
 namespace myelin {
 namespace {
-
-NeuronId source_in(std::uint64_t key) { return key / kMostTwins / limits::kNeurons; }
-NeuronId target_in(std::uint64_t key) { return key / kMostTwins % limits::kNeurons; }
 
 std::string fault_in_keys(const ProjectionChange& change, const Projection& projection) {
   if (change.weights.size() != std::max<std::size_t>(change.synapses.size(), 1))
@@ -22,7 +21,7 @@ std::string fault_in_keys(const ProjectionChange& change, const Projection& proj
   }
   const auto is_within = [sources = projection.from.size(),
                           targets = projection.to.size()](std::uint64_t key) {
-    return source_in(key) < sources && target_in(key) < targets;
+    return source_of_key(key) < sources && target_of_key(key) < targets;
   };
   if (!std::ranges::all_of(change.synapses, is_within) ||
       std::ranges::adjacent_find(change.synapses, std::greater_equal()) != change.synapses.end())
@@ -55,6 +54,22 @@ std::string fault_in_weights(const ProjectionChange& change, const Projection& p
 
 }  // namespace
 
+void append_key(NeuronId source, NeuronId target, std::vector<std::uint64_t>& keys) {
+  const std::uint64_t first = synapse_key(source, target);
+  keys.push_back(!keys.empty() && keys.back() - first < kMostTwins ? keys.back() + 1 : first);
+  if (keys.back() - first == kMostTwins)
+    throw InputError("weights cannot be set one by one where over 65536 synapses join two cells");
+}
+
+ProjectionChange with_spanned_targets(ProjectionChange change, const Model& model) {
+  const Group& targets = model.projections[change.projection].to;
+  if (!targets.scattered) return change;
+  const Members members(targets);
+  for (std::uint64_t& key : change.synapses)
+    key = synapse_key(source_of_key(key), members.place_of(target_of_key(key)), key % kMostTwins);
+  return change;
+}
+
 std::string fault_in(const ProjectionChange& change, const Model& model) {
   if (change.projection >= model.projections.size())
     return fmt::format("there is no projection {}: the model has {}", change.projection,
@@ -76,7 +91,8 @@ std::string describe(const ProjectionChange& change) {
   for (std::size_t index = 0; index < change.weights.size(); ++index) {
     text += index == 0 ? " weights=" : " ";
     if (!change.synapses.empty())
-      fmt::format_to(out, "{}>{}:", source_in(change.synapses[index]), target_in(change.synapses[index]));
+      fmt::format_to(out, "{}>{}:", source_of_key(change.synapses[index]),
+                     target_of_key(change.synapses[index]));
     fmt::format_to(out, "{}", change.weights[index]);
   }
   return text;

@@ -15,6 +15,10 @@ constexpr std::uint64_t synapse_key(NeuronId source, NeuronId target, std::uint1
 constexpr NeuronId source_of_key(std::uint64_t key) { return key / synapse_key(1, 0); }
 constexpr NeuronId target_of_key(std::uint64_t key) { return key % synapse_key(1, 0) / synapse_key(0, 1); }
 
+// Appends the key of the next of some synapses that are in order of source, target and delay. Throws
+// InputError if it has too many twins.
+void append_key(NeuronId source, NeuronId target, std::vector<std::uint64_t>& keys);
+
 // Each takes 12 of an intervention's bytes.
 inline constexpr std::size_t kMostWeightsAtOnce = 1'300'000;
 // Of a projection that does not learn, if its weights are set. They are then in every checkpoint.
@@ -30,6 +34,8 @@ struct ProjectionChange {
   MYELIN_FIELDS(projection, learning, scale, weights, synapses)
 };
 
+// The engine counts scattered targets with the cells between them. This gives the keys as it has them.
+ProjectionChange with_spanned_targets(ProjectionChange change, const Model& model);
 // What is wrong with it. Empty if nothing is.
 std::string fault_in(const ProjectionChange& change, const Model& model);
 // Such as "set_projection 3 learning=false scale=0.5" or "set_projection 3 weights=0>7:0.25 1>2:0.5".

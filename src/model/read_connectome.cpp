@@ -20,7 +20,7 @@ struct Axis {
 Axis read_axis(const Field& field, GroupReader& groups, Group (GroupReader::*read)(const Field&)) {
   Axis axis;
   const auto add = [&](const Field& name) {
-    axis.groups.push_back(GroupReader::unscattered(name, (groups.*read)(name)));
+    axis.groups.push_back((groups.*read)(name));
     axis.names.push_back(name.text());
   };
   if (!field.is_text() || !field.text().starts_with('*')) {
@@ -125,6 +125,8 @@ void read_connectome(const Field& table, GroupReader& groups, const AddProjectio
   const Field connect = table.at("connect");
   if (connect.is_table() && (connect.find("list") || connect.find("file")))
     connect.fail("a connectome takes a rule, such as { fixed_indegree = MATRIX }, and no list of synapses");
+  if (connect.is_table() && connect.find("convolution"))
+    connect.fail("a convolution joins two populations: make it a projection");
   const Axis from = read_axis(table.at("from"), groups, &GroupReader::read);
   const Axis to = read_axis(table.at("to"), groups, &GroupReader::read_targets);
   if (from.groups.size() * to.groups.size() > limits::kMatrixEntries)

@@ -1,6 +1,6 @@
 #include "model/read_module.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>
@@ -133,14 +133,15 @@ void add_default_initial(const Field& defined, Population& population) {
 }
 
 Shape read_shape(const Field& field, NeuronId size) {
-  const std::vector<Field> sides = field.items("[rows, columns]", 2);
-  const auto side = [&](std::size_t index) {
-    return static_cast<std::uint32_t>(sides[index].called("each side of shape").whole(1, limits::kNeurons));
-  };
-  const Shape shape{side(0), side(1)};
-  if (const std::uint64_t places = std::uint64_t{shape.rows} * shape.columns; places != size)
-    field.fail(fmt::format("shape has {} x {} = {} places, but size is {}", shape.rows, shape.columns, places,
-                           size));
+  constexpr std::string_view kWanted = "[rows, columns] or [maps, rows, columns]";
+  std::vector<std::uint32_t> sides;
+  for (const Field& side : field.items(kWanted))
+    sides.push_back(side.called("each side of shape").whole(1, limits::kNeurons));
+  if (sides.size() != 2 && sides.size() != 3) field.must_be(kWanted);
+  const Shape shape{sides[sides.size() - 2], sides.back(), sides.size() == 3 ? sides[0] : 1};
+  if (shape.places() != size)
+    field.fail(fmt::format("shape has {} = {:.0f} places, but size is {}", fmt::join(sides, " x "),
+                           shape.places(), size));
   return shape;
 }
 

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "model/cells.h"
-#include "model/parts.h"
 #include "model/read_module.h"
 #include "model/read_times.h"
 #include "model/wiring.h"
@@ -63,7 +62,7 @@ Modulator read_modulator(const Field& table, const Plasticity& plasticity, const
   std::vector<std::string_view> keys = {"from", "delay", "channels", "sensor"};
   if (plasticity.own) keys.emplace_back("tau");
   table.allow_only(keys, fmt::format("{} key", table.label()));
-  Modulator modulator{GroupReader::unscattered(table.at("from"), groups.read(table.at("from")))};
+  Modulator modulator{groups.read(table.at("from"))};
   modulator.delay =
       read_delay(table.at("delay"), delay_bounds(groups.modules(), modulator.from, projection.to));
   if (teaches) modulator.channels = std::min(modulator.from.size(), projection.to.size());
@@ -77,11 +76,20 @@ std::string outside_bounds(double weight, const Plasticity& plasticity) {
                      weight * plasticity.w_max < 0 ? ": w_max must have the weights' sign" : "");
 }
 
-std::optional<std::string> modulator_fault(const Projection& projection, const Modulator& modulator,
+// For channels that are equal parts of the projection's own targets.
+std::optional<std::string> scattering_fault(const Projection& projection, const Plasticity& plasticity,
+                                            std::uint32_t channels) {
+  if (!projection.to.scattered || channels == 1 || plasticity.rule == Plasticity::Rule::kTeacher)
+    return std::nullopt;
+  return "a modulator has one channel for scattered targets: make a projection for each channel";
+}
+
+std::optional<std::string> modulator_fault(const Projection& projection, const Plasticity& plasticity,
                                            const std::vector<Sensor>& sensors) {
+  const Modulator& modulator = plasticity.modulator.value();
   if (!modulator.sensor) {
     if (modulator.from.size() % modulator.channels == 0 && projection.to.size() % modulator.channels == 0)
-      return std::nullopt;
+      return scattering_fault(projection, plasticity, modulator.channels);
     return fmt::format("channels ({}) must divide both the {} neurons that modulate and the {} targets",
                        modulator.channels, modulator.from.size(), projection.to.size());
   }
@@ -89,11 +97,16 @@ std::optional<std::string> modulator_fault(const Projection& projection, const M
   if (sensor.kind != Sensor::Kind::kLevel)
     return fmt::format(R"(the sensor "{}" must be of kind "level" to modulate)", sensor.name);
   if (sensor.to.module != projection.to.module) {
-    if (projection.to.size() % sensor.channels == 0) return std::nullopt;
+    if (projection.to.size() % sensor.channels == 0)
+      return scattering_fault(projection, plasticity, sensor.channels);
     return fmt::format(R"(the {} channels of the sensor "{}" must divide this projection's {} targets)",
                        sensor.channels, sensor.name, projection.to.size());
   }
-  const auto is_covered = [&](NeuronRange range) { return clipped(sensor.to, range).size() == range.size(); };
+  const std::vector<NeuronRange> reached = united(sensor.to.ranges);
+  const auto is_covered = [&](NeuronRange range) {
+    const auto around = std::ranges::lower_bound(reached, range.last, {}, &NeuronRange::last);
+    return around != reached.end() && around->first <= range.first;
+  };
   if (std::ranges::all_of(projection.to.ranges, is_covered)) return std::nullopt;
   return fmt::format(R"(the sensor "{}" needs a `to` that includes all of this projection's targets)",
                      sensor.name);
@@ -194,7 +207,7 @@ std::optional<std::string> plasticity_fault(const Projection& projection, const 
       plasticity.modulator->channels > limits::kModulatorChannels) {
     return past_limit(limits::kModulatorChannels, "channels of a modulator");
   }
-  return plasticity.modulator ? modulator_fault(projection, *plasticity.modulator, sensors) : std::nullopt;
+  return plasticity.modulator ? modulator_fault(projection, plasticity, sensors) : std::nullopt;
 }
 
 bool has_weight_of_sign(const Projection& projection, float sign) {

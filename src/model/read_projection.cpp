@@ -8,6 +8,7 @@
 
 #include "model/pynn_signs.h"
 #include "model/read_connectome.h"
+#include "model/read_convolution.h"
 #include "model/read_module.h"
 #include "model/read_plasticity.h"
 #include "model/read_times.h"
@@ -20,9 +21,9 @@ namespace {
 
 // In the order of Rule, and then a list that is in a file.
 const std::vector<std::string_view>& rule_names() {
-  static const std::vector<std::string_view> names = {"one_to_one",     "all_to_all",  "fixed_outdegree",
-                                                      "fixed_indegree", "fixed_total", "probability",
-                                                      "list",           "gaussian",    "file"};
+  static const std::vector<std::string_view> names = {
+      "one_to_one",  "all_to_all", "fixed_outdegree", "fixed_indegree", "fixed_total",
+      "probability", "list",       "gaussian",        "convolution",    "file"};
   return names;
 }
 
@@ -70,6 +71,19 @@ void read_drawn(const Field& table, const DelayBounds& delays, Projection& proje
     connect.fail(past_limit(limits::kSynapsesOfASource, "synapses for each source"));
   projection.weight = read_distribution(table.at("weight"), limits::kAmplitude);
   read_delays(table.at("delay"), delays, projection);
+}
+
+void read_convolved(const Field& table, const std::vector<ModuleSpec>& modules, const DelayBounds& delays,
+                    Projection& projection) {
+  if (const auto unused = table.find("weight"))
+    unused->fail("weight would have no effect: a convolution's weights are its kernel");
+  projection.convolution = read_convolution(table.at("connect").at("convolution"), modules, projection);
+  read_delays(table.at("delay"), delays, projection);
+  if (table.find("plasticity")) projection.plasticity.emplace();  // to be refused
+  if (const auto fault = convolution_fault(modules, projection)) table.fail(*fault);
+  projection.count = convolved_synapses(modules, projection);
+  if (projection.synapses() > limits::kSynapses)
+    table.fail(past_limit(limits::kSynapses, "synapses in a projection"));
 }
 
 SynapseList read_list(const Field& field, const ListBounds& bounds) {
@@ -148,18 +162,21 @@ std::vector<Projection> read_projections(const Field& root, const std::vector<Se
     projection.receptors =
         read_receptors(table, table.find("receptor"), groups.modules()[projection.to.module], projection.to);
     projection.rule = read_rule(table.at("connect"));
-    if (projection.rule == Rule::kGaussian) {
+    if (projection.rule == Rule::kGaussian || projection.rule == Rule::kConvolution) {
       if (const auto fault = shape_fault(groups.modules(), projection)) table.at("connect").fail(*fault);
     }
     if (const auto seed = table.find("seed")) projection.seed = seed->whole(0, INT64_MAX);
     if (const auto seed = table.find("weight_seed")) {
-      if (projection.is_redrawn()) seed->fail("this rule draws each target and weight together, from seed");
+      if (projection.draws_targets())
+        seed->fail("this rule draws each target and weight together, from seed");
       projection.weight_seed = seed->whole(0, INT64_MAX);
     }
     const DelayBounds delays = delay_bounds(groups.modules(), projection.from, projection.to);
     if (projection.rule == Rule::kList) {
       read_listed(table, folder, rows_left, delays, groups.modules()[projection.to.module], projection);
       rows_left -= projection.list.size();
+    } else if (projection.rule == Rule::kConvolution) {
+      read_convolved(table, groups.modules(), delays, projection);
     } else {
       read_drawn(table, delays, projection);
     }
@@ -170,8 +187,8 @@ std::vector<Projection> read_projections(const Field& root, const std::vector<Se
     table.allow_only(
         {"from", "to", "connect", "weight", "delay", "seed", "weight_seed", "plasticity", "receptor"},
         "projection key");
-    const Group from = GroupReader::unscattered(table.at("from"), groups.read(table.at("from")));
-    add(table, from, GroupReader::unscattered(table.at("to"), groups.read_targets(table.at("to"))));
+    const Group from = groups.read(table.at("from"));
+    add(table, from, groups.read_targets(table.at("to")));
   }
   for (const Field& table : root.tables("connectome")) read_connectome(table, groups, add);
   return projections;

@@ -22,7 +22,6 @@ SensorKind read_kind(const Field& table, SensorKind standard) {
 // Only those of the group's populations that this kind drives.
 Group read_driven(const Field& field, const Sensor& sensor, const std::vector<ModuleSpec>& modules,
                   GroupReader& groups) {
-  if (sensor.kind == SensorKind::kLevel) return GroupReader::unscattered(field, groups.read_targets(field));
   if (sensor.reaches_cells()) return groups.read_targets(field);
   Group group = groups.read(field);
   std::erase_if(group.ranges, [&](const NeuronRange& range) {
@@ -65,6 +64,11 @@ Sensor read_sensor(const Field& table, const std::map<std::string, Field>& modul
       read_channels(table, sensor.to, sensor.kind == SensorKind::kSpikes ? sensor.to.size() : 1);
   if (sensor.channels > limits::kSourceChannels && !sensor.reaches_cells())
     table.fail(past_limit(limits::kSourceChannels, "channels of a sensor"));
+  if (sensor.kind == SensorKind::kLevel && sensor.to.scattered && sensor.channels > 1) {
+    table.fail(
+        "a level has one channel for scattered cells: give it a `to` that is a population or a slice, or "
+        "make a sensor for each channel");
+  }
   if (const auto gain = table.find("gain")) {
     if (sensor.kind == SensorKind::kSpikes) gain->fail("a sensor of spikes has no gain");
     sensor.gain = gain->number(limits::kAmplitude);

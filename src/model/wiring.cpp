@@ -8,6 +8,9 @@
 namespace myelin {
 namespace {
 
+// The tick path goes through a link's ranges for each frame.
+Group senders_of(const Group& group) { return group.is_finely_scattered() ? group.spanned() : group; }
+
 // `divide` gives a group's shares. A connectome has hundreds of thousands of links, which every node works
 // out.
 std::vector<Link> links_of(const Model& model, const auto& divide) {
@@ -23,10 +26,11 @@ std::vector<Link> links_of(const Model& model, const auto& divide) {
   model.projections.for_each([&](const Projection& projection) {
     const Modulator* modulator = projection.modulating_spikes();
     const std::uint32_t n = model.steps_of(projection.to);
-    for (const auto& [target, targets] : divide(projection.to)) {
-      join(divide(projection.from), target, projection.min_delay / n, reach_of(model, projection, targets));
+    for (const auto& [target, targets] : divide(projection.to.spanned())) {
+      join(divide(senders_of(projection.from)), target, projection.min_delay / n,
+           reach_of(model, projection, targets));
       if (modulator != nullptr)
-        join(divide(modulator->from), target, modulator->delay / n, modulator->delay / n);
+        join(divide(senders_of(modulator->from)), target, modulator->delay / n, modulator->delay / n);
     }
   });
   const auto ends = [](const Link& link) { return std::pair(link.source, link.target); };
@@ -60,7 +64,7 @@ std::vector<std::set<ModuleId>> targets_of_sensors(const Model& model) {
     targets.back().insert(part);
   model.projections.for_each_modulated([&](const Projection& projection) {
     if (const auto sensor = projection.plasticity.value().modulator.value().sensor)
-      add(*sensor, projection.to);
+      add(*sensor, projection.to.spanned());
   });
   return targets;
 }

@@ -55,7 +55,8 @@ double own_rule_bytes(const Projection& projection, double synapses, double targ
 double least_bytes(const Projection& projection, double targets, std::uint32_t steps) {
   const double synapses = projection.synapses() * targets / projection.to.size();
   const bool is_redrawn =
-      (projection.is_redrawn() || engine::Shuffle::suits(projection)) && !projection.plasticity;
+      (projection.is_redrawn() || engine::Shuffle::suits(projection) || projection.convolution) &&
+      !projection.plasticity;
   const double stored = is_redrawn ? 0 : kStoredSynapseBytes * synapses;
   if (!projection.plasticity || synapses == 0) return stored;
   if (projection.plasticity->own) return stored + own_rule_bytes(projection, synapses, targets, steps);

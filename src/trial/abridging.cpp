@@ -24,6 +24,7 @@ double building_work(const Model& model, const ModuleWiring& wired) {
   double work = 0;
   for (const std::uint32_t index : wired.projections) {
     const Projection& projection = model.projections[index];
+    if (projection.convolution) continue;
     const double each = projection.is_redrawn()              ? 1
                         : engine::Shuffle::suits(projection) ? kShuffledWork
                                                              : kStoredWork;

@@ -4,6 +4,8 @@
 #include <cmath>
 
 #include "model/equations/synapse_system.h"
+#include "model/members.h"
+#include "model/parts.h"
 
 namespace myelin::trial {
 namespace {
@@ -58,9 +60,23 @@ class Shrinker {
     return neuron == segments_[id].first || stand_in(id, neuron) != stand_in(id, neuron - 1);
   }
 
-  // All the stand-ins of the segments that it touches.
+  // The stand-ins that take after its members, and at least one.
+  Group sample(const Group& group) const {
+    Group small{group.module, {}, true};
+    segments_.for_each(group.module, group.ranges, [&](SegmentId id, NeuronRange part) {
+      const NeuronId first = stand_in(id, part.first) + (is_kept(id, part.first) ? 0 : 1);
+      const NeuronId last = stand_in(id, part.last - 1) + 1;
+      if (first < last) small.ranges.push_back({first, last});
+    });
+    if (!small.ranges.empty()) return small;
+    const NeuronId first = cover(group.spanned()).ranges.front().first;
+    return {group.module, {{first, first + 1}}};
+  }
+
+  // All the stand-ins of the segments that it touches, unless those are not cut for it.
   Group cover(const Group& group) const {
-    Group small{group.module, {}};
+    if (group.is_finely_scattered()) return sample(group);
+    Group small{group.module, {}, group.scattered};
     for (const NeuronRange& range : group.ranges) {
       small.ranges.push_back({small_.neurons[segments_.at(group.module, range.first)].first,
                               small_.neurons[segments_.at(group.module, range.last - 1)].last});
@@ -89,7 +105,11 @@ class Shrinker {
   }
 
   // A kept target keeps all its synapses, from the stand-ins of their sources.
-  SynapseList shrink_list(const Projection& projection, NeuronId first_source) const {
+  SynapseList shrink_list(const Projection& projection, const Group& from) const {
+    const Members sources(projection.from);
+    const Members stand_ins(from);
+    const NeuronId sources_kept = from.size();
+    const NeuronId all_sources = projection.from.size();
     constexpr NeuronId kDropped = UINT32_MAX;
     std::vector<NeuronId> targets;
     NeuronId next = 0;
@@ -99,8 +119,11 @@ class Shrinker {
     });
     std::vector<std::vector<ListedRow>> rows(1);
     for (const NeuronId index : projection.list.sources) {
-      const NeuronId neuron = projection.from.ranges.front().first + index;
-      const NeuronId source = stand_in(segments_.at(projection.from.module, neuron), neuron) - first_source;
+      const NeuronId neuron = sources.neuron_at(index);
+      const NeuronId source =
+          projection.from.is_finely_scattered()
+              ? std::uint64_t{index} * sources_kept / all_sources
+              : stand_ins.index_of(stand_in(segments_.at(projection.from.module, neuron), neuron));
       for (const std::uint64_t& packed : projection.list.of(index)) {
         const ListedSynapse synapse = unpacked(packed);
         if (targets[synapse.target] == kDropped) continue;
@@ -118,6 +141,7 @@ class Shrinker {
   };
 
   std::vector<Sources> sources_of(const Group& from) const {
+    if (from.is_finely_scattered()) return {{cover(from.spanned()).ranges.front(), 1.0 * from.size()}};
     std::vector<Sources> runs;
     segments_.for_each(from.module, from.ranges, [&](SegmentId id, NeuronRange part) {
       const Sources next{small_.neurons[id], static_cast<double>(part.size())};
@@ -166,23 +190,37 @@ class Shrinker {
     small.to = cover(projection.to);
     if (projection.rule == Rule::kList) {
       small.from = cover(projection.from);
-      small.list = shrink_list(projection, small.from.ranges.front().first);
+      small.list = shrink_list(projection, small.from);
       return added.push_back(std::move(small));
     }
+    if (!projection.convolution) return add_drawn(projection, small, projection.synapses());
+    // Stand-ins lie on no grid, so they draw as many inputs of each sign.
+    const std::vector<float> kernel = std::exchange(small.convolution, {}).value().kernel;
+    const auto all = static_cast<double>(kernel.size() - std::ranges::count(kernel, 0.0F));
+    for (const double sign : {1, -1}) {
+      double count = 0;
+      double sum = 0;
+      for (const float weight : kernel) {
+        count += sign * weight > 0 ? 1 : 0;
+        sum += sign * weight > 0 ? weight : 0;
+      }
+      if (count == 0) continue;
+      small.weight.a = sum / count;
+      add_drawn(projection, small, projection.synapses() * count / all);
+    }
+  }
+
+  void add_drawn(const Projection& projection, const Projection& small, double synapses) {
     const std::vector<Sources> runs = sources_of(projection.from);
     const bool exact =
         runs.size() == 1 && (projection.rule == Rule::kFixedIndegree || projection.rule == Rule::kOneToOne ||
                              projection.rule == Rule::kAllToAll);
-    const double inputs = projection.synapses() / projection.to.size();
+    const double share = synapses / projection.to.size() / projection.from.size();
+    const Group from = cover(projection.from);
     for (const Sources& run : runs) {
-      Projection& part = added.emplace_back(small);
-      part.from.ranges.clear();
-      for (const NeuronRange& range : cover(projection.from).ranges) {
-        const NeuronRange both{std::max(range.first, run.neurons.first),
-                               std::min(range.last, run.neurons.last)};
-        if (both.first < both.last) part.from.ranges.push_back(both);
-      }
-      set_inputs(part, inputs * run.original / projection.from.size(), exact);
+      Projection& part = small_.model.projections.emplace_back(small);
+      part.from.ranges = clipped(from, run.neurons).ranges;
+      set_inputs(part, share * run.original, exact);
     }
   }
 

@@ -10,7 +10,8 @@ namespace myelin::trial {
 Segments::Segments(const Model& model) {
   std::vector<std::set<NeuronId>> cuts(model.modules.size());
   const auto cut = [&](const Group& group) {
-    for (const NeuronRange& range : group.ranges) cuts[group.module].insert({range.first, range.last});
+    const Group cutting = group.is_finely_scattered() ? group.spanned() : group;
+    for (const NeuronRange& range : cutting.ranges) cuts[group.module].insert({range.first, range.last});
   };
   for (const Stimulus& stimulus : model.stimuli) cut(stimulus.to);
   for (const Projection& projection : model.projections) {
@@ -18,7 +19,7 @@ Segments::Segments(const Model& model) {
     // Neurons that the file describes one by one need not be alike.
     const Group& from = projection.from;
     const Population& population = population_of(model.modules[from.module], from.ranges.front().first);
-    if (population.cell == Cell::kArraySource || !population.listed.empty()) cut(from);
+    if (population.cell == Cell::kArraySource || !population.listed.empty() || from.scattered) cut(from);
   }
   for (ModuleId module = 0; module < cuts.size(); ++module) {
     for (const Population& population : model.modules[module].populations)

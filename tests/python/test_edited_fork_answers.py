@@ -75,6 +75,33 @@ def test_a_large_projection_keeps_its_weights_when_it_gains_or_loses_a_rule(cli,
     np.testing.assert_allclose(weights("fork", at=40), weights("parent"), atol=1e-5)
 
 
+@pytest.mark.parametrize("connect", [myelin.fixed_outdegree(30), myelin.probability(0.5)])
+def test_a_reset_after_other_rules_gives_the_declared_weights(cli, connect):
+    def brain(rule):
+        model = myelin.Model(seed=3, step=0.5, resets={"deadline": 0, "delay": 0})
+        eye = model.module("eye").population("on", 50, "SpikeSourcePoisson", params={"rate": 40})
+        cells = model.module("v1").population("cells", 20, "IF_curr_exp")
+        model.synapse("own", on_pre="w += 0.001")
+        drawn = {"weight": myelin.uniform(0.1, 0.3), "delay": myelin.uniform(1, 3)}
+        model.project(eye, cells, connect, **drawn, plasticity=rule)
+        return model
+
+    rules = [myelin.stdp(w_max=1, delay_is="axonal", tau_plus=tau) for tau in (20, 25)]
+    myelin.run(brain(rules[0]), "0", 300, **FAST)
+    declared = weights("0", at=0)
+    for edit, rule in enumerate([rules[1], None, "own"], 1):
+        parent, at = str(edit - 1), 300 * edit
+        job = myelin.start_fork(parent, f"{edit}-reset", at, at + 20, model=brain(rule), **STEPS)
+        with job, job.connect() as run:
+            run.reset(at + 19, keep=None)
+            run.step(20)
+        myelin.fork(parent, str(edit), at, at + 300, model=brain(rule), **FAST)
+        learnt = weights(parent)
+        assert not np.allclose(learnt, declared, atol=0.01)
+        np.testing.assert_allclose(weights(str(edit), at=at), learnt, atol=1e-6)
+        np.testing.assert_allclose(weights(f"{edit}-reset"), declared if rule else learnt, atol=1e-6)
+
+
 def sensing(gain=1, delay=20, events_delay=20, unused=1):
     model = myelin.Model()
     module = model.module("m")

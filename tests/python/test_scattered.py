@@ -74,6 +74,93 @@ def test_a_run_in_parts_has_the_bits_of_a_trial(cli):
     assert [int(row["neuron"]) for row in cli.rows("run", "probes")[:10]] == [*SOME, 3, 53]
 
 
+def rewarded(cells, channels=1):
+    modulator = {"from": cells, "delay": 2, "channels": channels}
+    return myelin.dopamine(w_max=4, delay_is="axonal", A_plus=0.01, A_minus=0.01, modulator=modulator)
+
+
+RULES = {
+    "static": lambda third: None,
+    "stdp": lambda third: myelin.stdp(w_max=4, delay_is="dendritic"),
+    "dopamine": rewarded,
+    "level": lambda third: {**rewarded(third), "modulator": {"sensor": "reward"}},
+    "teacher": lambda third: myelin.teacher(w_max=4, teacher={"from": third, "delay": 2}, onset=2, peak=9),
+    "tsodyks": lambda third: myelin.tsodyks(),
+    "own": lambda third: "traced",
+}
+CHOSEN = [SOME, list(range(3, 99, 8)), [5, 6, 50, 98]]  # sources, targets, and those that modulate
+
+
+def wired(rule, synapses=None):
+    """With `synapses`, the chosen cells are populations of their own, and those are listed between them."""
+    model = myelin.Model(seed=4, step=0.5)
+    model.synapse("traced", "dr/dt = -r/20", on_pre="r += 1", on_post="w += 0.001*r")
+    module = model.module("m", interventions={"deadline": 0, "delay": 0})
+    groups, currents = [], np.linspace(1, 3, 100)
+    for index, chosen in enumerate(CHOSEN):
+        params = {"i_offset": currents if synapses is None else currents[chosen]}
+        cells = module.population(f"p{index}", len(params["i_offset"]), "IF_curr_exp", params=params)
+        groups.append(cells[chosen] if synapses is None else cells)
+    drawn = {
+        "connect": myelin.fixed_outdegree(9),
+        "weight": myelin.uniform(0, 1),
+        "delay": myelin.uniform(1, 3),
+    }
+    model.project(
+        *groups[:2],
+        **(drawn if synapses is None else {"connect": synapses}),
+        plasticity=RULES[rule](groups[2]),
+    )
+    if rule == "level":
+        model.sensor("reward", deadline=0, delay=1)
+    model.probe(groups[1])
+    if rule not in ("static", "tsodyks"):
+        model.probe(0)
+    return model
+
+
+def train(run):
+    run.set_projection(0, 50, synapses=[3, 40, 70], weights=[2, 3, 0])
+    run.step(200, {"reward": [0.1]} if run.info.sensors else {})
+
+
+@pytest.mark.parametrize("rule", RULES)
+def test_a_projection_is_as_between_populations_of_those_cells(rule):
+    synapses = wired(rule).synapses(0)
+    assert np.bincount(synapses.source).tolist() == [9] * len(SOME) and synapses.target.max() == 11
+    (ours,), (theirs,) = (
+        myelin.trials(wired(rule, each), 200, variants=[train]) for each in (None, synapses)
+    )
+    for probe, values in theirs.probes.items():
+        np.testing.assert_allclose(ours.probes[probe], values, atol=1e-3)
+    if len(ours.probes) > 1:
+        assert np.abs(ours.probes[1][45] - ours.probes[1][0]).max() > 1e-3
+
+
+@pytest.mark.race
+@pytest.mark.parametrize("rule", ["static", "teacher"])
+def test_projections_keep_their_bits_in_parts_and_edited_forks(cli, rule):
+    (trial,) = myelin.trials(wired(rule), 200, variants=[train])
+    with myelin.start(wired(rule), "run", 200, pace="lockstep", split=3) as job, job.connect() as run:
+        train(run)
+    edited = wired(rule)
+    edited.module("more").population("cells", 1, "IF_curr_exp")
+    myelin.fork("run", "edited", 100, 200, model=edited, pace=False)
+    for folder in ["run", "edited"]:
+        with myelin.connect(folder) as run:
+            for probe, values in trial.probes.items():
+                read = np.concatenate([each.values[probe] for each in run.probes()])
+                np.testing.assert_array_equal(read, values[run.info.first_tick :])
+            np.testing.assert_array_equal(run.synapses(0).target, wired(rule).synapses(0).target)
+
+
+def test_gaussian_takes_scattered_sources_at_their_places():
+    model = myelin.Model()
+    sheet = model.module("m").population("sheet", 100, "IF_curr_exp", shape=[10, 10])
+    model.project(sheet[SOME], sheet, myelin.gaussian(1e-3, 1), weight=1, delay=1)
+    assert model.synapses(0).target.tolist() == SOME
+
+
 def labelled(model):
     ids = np.array([2**62 + each for each in range(6)], np.uint64)
     return model.module("m").population("p", 6, "IF_curr_exp", ids=ids, labels={"side": [*"lrllrr"]})
@@ -101,8 +188,10 @@ def test_cells_are_found_by_index_mask_id_and_label():
         (lambda model, cells: model.probe("m.p[[2, 2]]"), "2 comes too late"),
         (lambda model, cells: model.probe("m.p[0:4:0]"), "stride is 1 or more"),
         (
-            lambda model, cells: model.project(cells[::2], cells, myelin.all_to_all(), weight=1, delay=1),
-            "list their synapses",
+            lambda model, cells: model.project(
+                cells, cells[::3], myelin.listed(0, 0, 1, 1), plasticity=rewarded(cells, channels=2)
+            ),
+            "one channel for scattered targets",
         ),
     ],
 )

@@ -65,7 +65,7 @@ std::uint32_t SlotLayout::slot_of(NeuronId neuron) const {
 NeuronRange SlotLayout::slots_of(const Group& group) const {
   const NeuronRange neurons = extent(group);
   const NeuronRange slots = {slot_of(neurons.first), slot_of(neurons.last - 1) + 1};
-  MYELIN_CHECK(slots.size() == group.size());
+  MYELIN_CHECK(slots.size() == group.size() || group.scattered);
   return slots;
 }
 

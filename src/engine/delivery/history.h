@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <atomic>
+#include <map>
+#include <memory>
 #include <span>
 #include <vector>
 
+#include "model/members.h"
 #include "model/model.h"
 #include "model/steps.h"
 
@@ -39,7 +42,11 @@ class History {
  public:
   // Makes room for spikes that come `reach` steps or more after they were fired and are last needed after
   // `age`.
-  void keep(Step reach, Step age) { steps_.resize(std::max<Step>(steps_.size(), age - reach + 1)); }
+  void keep(Step reach, Step age);
+  // A *selection*: one that follows this, with the spikes of a scattered group as their indices in it. It is
+  // no part of the state.
+  History& among(const Group& group);
+  const History& whole() const { return whole_ != nullptr ? *whole_ : *this; }
 
   // Before any spike is put: many will ask for those of these neurons. Each step is then cut at their ends.
   void cut_at(NeuronRange neurons);
@@ -49,6 +56,7 @@ class History {
   // Takes the place of the oldest step.
   void put(Step sent, const std::vector<NeuronId>& neurons) {
     note(sent, !neurons.empty());
+    if (!selections_.empty()) pass_on(sent, neurons);
     if (steps_.empty() || sent - std::ssize(steps_) > last_active()) return;
     const std::size_t place = place_of(sent);
     steps_[place] = neurons;
@@ -69,7 +77,14 @@ class History {
   const std::vector<std::vector<NeuronId>>& steps() const { return steps_; }
 
  private:
+  struct Selection {
+    Members members;
+    std::unique_ptr<History> history;
+    std::vector<NeuronId> newest;
+  };
+
   static constexpr Step kUnknown = INT64_MAX;
+  void pass_on(Step sent, const std::vector<NeuronId>& neurons);
   void note(Step sent, bool has_spikes) {
     if (has_spikes || last_active() == kUnknown)
       std::atomic_ref(last_active_).store(sent, std::memory_order_relaxed);
@@ -91,6 +106,8 @@ class History {
   std::vector<NeuronId> edges_;                   // ascending
   std::vector<std::vector<std::uint32_t>> cuts_;  // as the steps lie
   mutable Step last_active_ = kUnknown;
+  std::map<Bytes, Selection> selections_;  // by their ranges
+  History* whole_ = nullptr;               // of a selection
 };
 
 }  // namespace myelin::engine

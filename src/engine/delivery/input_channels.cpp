@@ -36,7 +36,7 @@ bool InputChannels::has_lag(NeuronRange slots, Step lag) const {
 bool InputChannels::hears_last_step(const History& history) const {
   return std::ranges::any_of(channels_, [&](const InputChannel& channel) {
     return std::ranges::any_of(channel.routes, [&](const Route& route) {
-      return &route.history() == &history && route.bundle().min_delay + channel.lag == 1;
+      return &route.history().whole() == &history && route.bundle().min_delay + channel.lag == 1;
     });
   });
 }

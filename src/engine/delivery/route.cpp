@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "engine/delivery/convolution_kernels.h"
 #include "engine/prefetch.h"
 
 namespace myelin::engine {
@@ -34,10 +35,11 @@ Route::Route(const Bundle& bundle, const History& history, Step lag, unsigned th
       history_(&history),
       lag_(lag),
       sums_ahead_(SumRing::suits(bundle)),
+      locates_(!sums_ahead_ && !bundle.taps),
       waits_(sums_ahead_ ? bundle.delays() : bundle.waits),
       arrivals_(bundle.delays()),
-      words_per_row_(sums_ahead_ ? 0 : LocatedRows::words(bundle) * (bundle.is_stored() ? 2 : 1)),
-      rows_in_word_(sums_ahead_ ? 0 : rows_worth_keeping(bundle)) {
+      words_per_row_(!locates_ ? 0 : LocatedRows::words(bundle) * (bundle.is_stored() ? 2 : 1)),
+      rows_in_word_(!locates_ ? 0 : rows_worth_keeping(bundle)) {
   if (!has_queues()) return;
   lane_busy_until_.resize(lanes_for(bundle, threads), -1);
   while (bundle.converges && sliding_.size() < lane_busy_until_.size() * bundle.strips)
@@ -59,13 +61,14 @@ void Route::narrow_to(NeuronRange slots) {
 Cost Route::row_cost(std::uint32_t strip) const {
   const double synapses = bundle_->degree / bundle_->rows_per_source * bundle_->slots_of_strip(strip).size() /
                           bundle_->targets.size();
+  if (bundle_->taps) return 1 + static_cast<Cost>(synapses / 2);
   if (sums_ahead_) return 2 * kCacheMissCost + waits_ * (2 * kSubrowCost + static_cast<Cost>(synapses));
   return kSubrowCost + (bundle_->is_redrawn() ? 0 : kCacheMissCost) +
          static_cast<Cost>(synapses * (bundle_->is_queued() && !bundle_->converges ? kQueuedEventCost : 1));
 }
 
 Cost Route::locating_cost() const {
-  if (sums_ahead_) return 1;
+  if (!locates_) return 1;
   return (kCacheMissCost + bundle_->strips / 2) / std::clamp(rows_in_word_, 1U, bundle_->rows_per_source) + 1;
 }
 
@@ -183,7 +186,7 @@ void Route::locate(const DueRows& due, NeuronRange rows) {
 // Calls visit(part of the rows, whether the words that they had a step ago tell of them).
 template <class Visit>
 void Route::for_each_age(NeuronRange rows, const Visit& visit) const {
-  if (sums_ahead_) return;
+  if (!locates_) return;
   if (rows_in_word_ == 0) return visit(rows, false);
   const NeuronRange places = {head_ + rows.first, head_ + rows.last};
   const auto emit = [&](NeuronRange run, bool kept) {
@@ -254,6 +257,8 @@ SumRing& Route::advance_ring(const DueRows& due, std::uint32_t lane, int shift) 
 
 std::uint64_t Route::sum(const DueRows& due, std::uint32_t strip, NeuronRange items, int shift,
                          const StripSums& to) {
+  if (bundle_->taps)
+    return sum_convolved(*bundle_, strip, {due.numbers + items.first, items.size()}, shift, to);
   if (!has_queues()) return sum_subrows(subrows(due, strip, items, shift), to);
   std::uint64_t events = 0;
   for (std::uint32_t lane = items.first; lane < items.last; ++lane) {

@@ -86,6 +86,7 @@ class Route {
   const History* history_;
   Step lag_;
   bool sums_ahead_;  // in rings, which locate their rows themselves
+  bool locates_;     // nor has a convolution any to locate
   std::uint32_t waits_;
   std::vector<std::uint32_t> arrivals_;  // how many spikes came in each step, as a ring
   std::uint32_t now_ = 0;                // the place in that ring

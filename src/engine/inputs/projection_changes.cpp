@@ -52,7 +52,14 @@ void ProjectionChanges::claim_room_for_weights(std::uint32_t projection) {
   claims_.emplace(projection, claim_memory_(static_cast<std::int64_t>(each * own_synapses(spec, layout_))));
 }
 
-void ProjectionChanges::apply(const ProjectionChange& change, Step step) {
+const ProjectionChange& ProjectionChanges::spanned(const ProjectionChange& change, Step step) {
+  if (std::exchange(spanned_step_, step) != step) spanned_.clear();
+  return spanned_.emplace_back(with_spanned_targets(change, model_));
+}
+
+void ProjectionChanges::apply(const ProjectionChange& given, Step step) {
+  const ProjectionChange& change =
+      model_.projections[given.projection].to.scattered ? spanned(given, step) : given;
   const Projection& projection = model_.projections[change.projection];
   const auto before = changed_.find(change.projection);
   const bool learnt = projection.learns() && (before == changed_.end() || !before->second.amendment.frozen);

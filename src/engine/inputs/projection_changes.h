@@ -25,7 +25,7 @@ class ProjectionChanges {
   void add(std::uint32_t projection, Bundle& bundle, std::span<const InputChannels::Origin> origins);
 
   // Before `step` is opened. The change must last until that is closed.
-  void apply(const ProjectionChange& change, Step step);
+  void apply(const ProjectionChange& given, Step step);
   // If so, slices read the histories, and no step may be opened before the last is closed.
   bool delivers() const { return !listed_.empty(); }
   // Adds what the listed synapses bring in a step to some slots. Each slot's sum has a fixed order.
@@ -52,6 +52,7 @@ class ProjectionChanges {
   };
   struct Saved;
 
+  const ProjectionChange& spanned(const ProjectionChange& change, Step step);
   void claim_room_for_weights(std::uint32_t projection);
   std::vector<Synapse> list(std::uint32_t projection);
   // Calls add(slot, size) for the weights of one sign.
@@ -69,6 +70,9 @@ class ProjectionChanges {
   std::map<std::uint32_t, Static> statics_;
   std::map<std::uint32_t, Changed> changed_;
   std::set<std::uint32_t> listed_;
+  // Those of the last step that had any for scattered targets, with the engine's keys.
+  std::deque<ProjectionChange> spanned_;
+  Step spanned_step_ = 0;
 };
 
 }  // namespace myelin::engine

@@ -17,7 +17,7 @@ ChangingProjection::ChangingProjection(const TargetPart& part, std::uint32_t ind
     : index_(index),
       spec_(in_steps(part.model.projections[index].plasticity.value(), part.layout.module().steps)),
       synapses_(std::move(synapses)) {
-  const Group own = clipped(part.model.projections[index].to, part.layout.own_neurons());
+  const Group own = part.own_targets(part.model.projections[index]);
   needs_preview_ = feels_input_at_once(part.model, own);
   // Of the whole projection, so that its events are counted in the same tick however it is split. A run
   // of numerics 1 must go on counting as it began.

@@ -25,6 +25,7 @@ void Learning::add(const TargetPart& part, std::uint32_t projection, std::span<c
   own_threads_ = part.threads;
   carries_ = part.numerics == 1 ? SumSpace::Carries::kOneByOne : SumSpace::Carries::kCounted;
   const Projection& spec = part.model.projections[projection];
+  if (spec.to.scattered) scattered_.emplace(projection, spec.to);
   for (const std::span<const Bundle> group : group_bundles(spec, bundles, part.numerics)) {
     PlasticSynapses synapses(spec, group, part.layout, part.numerics, part.threads, parallel);
     projections_
@@ -244,12 +245,16 @@ void Learning::for_each_synapse(std::uint32_t projection, NeuronRange sources, T
                                 const std::function<void(std::span<const Synapse>)>& visit) const {
   const auto found = std::ranges::find(projections_, projection, &ChangingProjection::index);
   if (found == projections_.end()) return;
+  const auto scattered = scattered_.find(projection);
   visit_in_batches(overlap(sources, {0, (*found)->synapses().shape.sources.size()}), visit,
                    [&](NeuronId source, std::vector<Synapse>& synapses) {
                      const FloatMode mode;
+                     const std::size_t before = synapses.size();
                      for (auto band = found; band != projections_.end() && (*band)->index() == projection;
                           ++band)
                        (*band)->append_synapses(source, tick, synapses);
+                     if (scattered != scattered_.end())
+                       count_within(scattered->second, std::span(synapses).subspan(before));
                    });
 }
 

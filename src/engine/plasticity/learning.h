@@ -90,6 +90,7 @@ class Learning {
   void visit(std::size_t piece);
 
   std::vector<std::unique_ptr<ChangingProjection>> projections_;  // one for each group of bundles
+  std::map<std::uint32_t, Members> scattered_;                    // the targets, by the model's projection
   std::optional<TargetPart> part_;
   SumSpace::Carries carries_{};
   double own_threads_ = 1;       // as in TargetPart

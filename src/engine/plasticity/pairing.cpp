@@ -20,7 +20,7 @@ Pairing::Pairing(const RuleContext& context, Tick period)
       epoch_(std::ceil(20 * context.plasticity.tau_minus)),
       plus_(context.plasticity.tau_plus, lifetime_of_trace(context)),
       minus_(context.plasticity.tau_minus, epoch_ + longest_shift_ + 1),
-      feed_(clipped(context.projection.to, context.layout.own_neurons()), {context.own}, depth_),
+      feed_(context.own_targets(context.projection), {context.own}, depth_),
       spikes_(slots_.size(), depth_),
       traces_(precision_.zeros(slots_.size())) {
   if (!precision_.is_single() && depth_ <= SpikeLists::kDeepest)

@@ -60,6 +60,11 @@ struct TargetPart {
   std::function<std::vector<InputChannels::Origin>(const Group&)> origins_of;
   double threads = 1;  // that are likely to work on it at once
   bool fails_unless_finite = true;
+
+  // With the cells between scattered ones, as its slots have them.
+  Group own_targets(const Projection& projection) const {
+    return clipped(projection.to.spanned(), layout.own_neurons());
+  }
 };
 
 // What a rule is built from.

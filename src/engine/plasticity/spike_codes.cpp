@@ -43,7 +43,7 @@ SpikeCodes::SpikeCodes(const RuleContext& context, Pairing& pairing, Tick period
       span_(span_of(context, pairing, period)),
       step_(std::ldexp(exponential ? std::numbers::log2e / spec_.tau_plus : 1, kFractionBits)),
       leap_(exponential ? static_cast<int>(spare_octaves(context, span_)) : kTicksAtOnce),
-      feed_(clipped(context.projection.to, context.layout.own_neurons()), {context.own}, lag_ + span_ + 1),
+      feed_(context.own_targets(context.projection), {context.own}, lag_ + span_ + 1),
       values_(exponential ? std::bit_ceil<std::uint64_t>(span_ + 1) : 0) {
   restore(context.first_tick);
 }

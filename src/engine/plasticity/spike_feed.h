@@ -18,6 +18,8 @@ class SpikeFeed {
   SpikeFeed(Group group, std::vector<InputChannels::Origin> origins, Tick age)
       : group_(std::move(group)), origins_(std::move(origins)) {
     for (const auto [history, reach] : origins_) history->keep(reach, age);
+    // Its histories are selections, which count within it already.
+    if (group_.scattered) group_ = {group_.module, {{0, group_.size()}}};
   }
 
   // In order, once for each spike, and counting within the group. It lasts until the next call.

@@ -28,14 +28,17 @@ class Teacher final : public PlasticityRule {
         teacher_(spec_.modulator.value()),
         synapses_(context.synapses),
         kernel_(std::move(kernel)),
-        channel_of_(synapses_.shape.targets.size() / teacher_.channels),
+        targets_in_channel_(context.projection.to.size() / teacher_.channels),
+        channel_of_(targets_in_channel_),
+        scattered_(context.projection.to.scattered ? std::optional<Members>(context.projection.to)
+                                                   : std::nullopt),
         teachers_in_channel_(teacher_.from.size() / teacher_.channels),
         input_depth_(settling.lifetime + settling.period + context.projection.max_delay + 2),
         input_feed_(context.projection.from, context.origins_of(context.projection.from), input_depth_),
         teacher_feed_(teacher_.from, context.origins_of(teacher_.from), settling.period + teacher_.delay + 2),
         inputs_(context.projection.from.size(), input_depth_),
         lessons_(teacher_.from.size(), settling.period + 2),
-        last_lessons_(teacher_.channels),
+        last_lessons_(scattered_ ? synapses_.shape.targets.size() : teacher_.channels),
         lists_(teacher_.from.size(), settling.period + 2, context.first_tick) {}
 
   void open(Tick tick, const Intake& /*intake*/) override {
@@ -47,8 +50,9 @@ class Teacher final : public PlasticityRule {
   }
   Bytes save() const override { return encode(last_lessons_); }
   void load(ByteView saved, Tick tick) override {
-    last_lessons_ = decode<std::vector<std::uint32_t>>(saved);
-    MYELIN_WELL_FORMED(last_lessons_.size() == teacher_.channels);
+    auto lessons = decode<std::vector<std::uint32_t>>(saved);
+    MYELIN_WELL_FORMED(lessons.size() == last_lessons_.size());
+    last_lessons_ = std::move(lessons);
     inputs_.clear();
     lessons_.clear();
     lists_.clear(tick);
@@ -62,7 +66,7 @@ class Teacher final : public PlasticityRule {
   }
   void fill_in(std::span<const DueRow> rows, BulkTerms& terms) override {
     const NeuronRange slots = synapses_.shape.targets;
-    terms.rule = TeacherTerms{{slots.first, slots.size() / teacher_.channels},
+    terms.rule = TeacherTerms{{slots.first, scattered_ ? 1 : targets_in_channel_},
                               last_lessons_.data(),
                               static_cast<std::uint32_t>(settling.period + 1)};
     for (std::size_t index = 0; RowTerms & row : terms.rows) {
@@ -101,7 +105,12 @@ class Teacher final : public PlasticityRule {
     lessons_.add(fired, tick);
     lists_.prepare_for(tick);
     lists_.add(0, fired, tick);
-    for (const std::uint32_t teacher : fired) last_lessons_[teacher / teachers_in_channel_] = tick;
+    for (const std::uint32_t teacher : fired) {
+      const std::uint32_t channel = teacher / teachers_in_channel_;
+      if (!scattered_) last_lessons_[channel] = tick;
+      for (std::uint32_t index = 0; scattered_ && index < targets_in_channel_; ++index)
+        last_lessons_[scattered_->place_of(channel * targets_in_channel_ + index)] = tick;
+    }
   }
   // One for each synapse, or all from the least to the greatest if those are fewer.
   void list_channels(std::span<const std::uint32_t> slots, Tallies& tallies) const {
@@ -111,7 +120,8 @@ class Teacher final : public PlasticityRule {
       tallies.sums.resize(room);
     }
     const auto channel = [&](std::uint32_t slot) {
-      return channel_of_(slot - synapses_.shape.targets.first);
+      const std::uint32_t place = slot - synapses_.shape.targets.first;
+      return channel_of_(scattered_ ? scattered_->index_at(place) : place);
     };
     std::uint32_t lowest = UINT32_MAX;
     std::uint32_t highest = 0;
@@ -158,7 +168,9 @@ class Teacher final : public PlasticityRule {
   const Modulator& teacher_;
   const PlasticSynapses& synapses_;
   const std::vector<double> kernel_;
+  const std::uint32_t targets_in_channel_;
   const Divider channel_of_;
+  const std::optional<Members> scattered_;  // the targets, which then are a channel each for the kernel
   const std::uint32_t teachers_in_channel_;
   const Tick input_depth_;
   SpikeFeed input_feed_;

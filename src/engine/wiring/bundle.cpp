@@ -7,6 +7,8 @@
 #include "engine/numerics.h"
 #include "engine/wiring/narrowing.h"
 #include "engine/wiring/rules.h"
+#include "engine/wiring/taps.h"
+#include "model/members.h"
 
 namespace myelin::engine {
 namespace {
@@ -125,15 +127,16 @@ bool converges(const Projection& projection, const Bundle& bundle) {
 // Everything but the synapses.
 Bundle outline(const Projection& projection, const Subset& subset, const SlotLayout& layout, const Key& key,
                std::uint32_t numerics = kNumericsVersion) {
-  Bundle bundle{.source_module = projection.from.module,
-                .sources = extent(projection.from),
-                .targets = layout.slots_of(projection.to),
-                .min_delay = subset.min_delay,
-                .rows_per_source = subset.max_delay - subset.min_delay + 1,
-                .weights = subset.weights,
-                .key = key,
-                .delay_draw = projection.rule == Rule::kList ? DelayDraw() : DelayDraw(projection),
-                .receptors = projection.receptors};
+  Bundle bundle{
+      .source_module = projection.from.module,
+      .sources = projection.from.scattered ? NeuronRange{0, projection.from.size()} : extent(projection.from),
+      .targets = layout.slots_of(projection.to),
+      .min_delay = subset.min_delay,
+      .rows_per_source = subset.max_delay - subset.min_delay + 1,
+      .weights = subset.weights,
+      .key = key,
+      .delay_draw = projection.rule == Rule::kList ? DelayDraw() : DelayDraw(projection),
+      .receptors = projection.receptors};
   MYELIN_CHECK(bundle.sources.size() == projection.from.size());
   const double degree = bundle.degree = subset.synapses / bundle.sources.size();
   if (numerics >= 3 && Shuffle::suits(projection)) bundle.shuffle.probability = projection.probability;
@@ -181,6 +184,15 @@ void connect_own(const Projection& projection, const SlotLayout& layout, Bundle&
     narrow(bundle, own, parallel);
 }
 
+// For a rule onto scattered targets to choose its pairs in: as if those were a module, and had one delay.
+Bundle outline_side_by_side(const Projection& projection) {
+  const NeuronRange all = {0, projection.to.size()};
+  const ModuleSpec module{.populations = {{.neurons = all}}};
+  const Projection pairs{
+      projection.from, {0, {all}}, projection.rule, projection.count, projection.probability};
+  return outline(pairs, all_drawn(pairs, kNumericsVersion), SlotLayout(module), {});
+}
+
 // A table for each of many sparse bundles would never be in cache.
 void share_delay_tables(std::vector<std::vector<Bundle>>& bundles) {
   std::vector<DelayDraw> distinct;
@@ -224,21 +236,27 @@ std::vector<Bundle> build_bundles(const Model& model, std::uint32_t index, const
   const Projection& projection = model.projections.at(index);
   std::vector<Bundle> bundles;
   if (projection.synapses() == 0) return bundles;
+  if (projection.convolution) return convolution_bundles(model, projection, layout);
   const Key key = weight_key(model, index, Purpose::kSynapses);
   if (projection.rule != Rule::kList) {
     bundles.push_back(outline(projection, all_drawn(projection, numerics), layout, key, numerics));
     if (numerics >= 4) coarsen(projection, layout, bundles.back());
-    connect_own(projection, layout, bundles.back(), parallel,
-                [&](Bundle& bundle) { connect_by_rule(model, index, bundle, parallel); });
+    connect_own(projection, layout, bundles.back(), parallel, [&](Bundle& bundle) {
+      projection.to.scattered
+          ? connect_scattered(model, index, outline_side_by_side(projection), bundle, parallel)
+          : connect_by_rule(model, index, bundle, parallel);
+    });
     return bundles;
   }
   MYELIN_CHECK(projection.rows_apart == 0 || apart != nullptr);
   const SynapseList& list = projection.rows_apart == 0 ? projection.list : apart->at(index);
   const WeightBands bands(list);
+  const std::vector<std::uint32_t> places =
+      projection.to.scattered ? places_of(projection.to) : std::vector<std::uint32_t>();
   for (const Subset& subset : subsets_of_list(projection, list, bands)) {
     bundles.push_back(outline(projection, subset, layout, key, numerics));
     connect_own(projection, layout, bundles.back(), parallel,
-                [&](Bundle& bundle) { connect_listed(list, bands, subset.band, bundle, parallel); });
+                [&](Bundle& bundle) { connect_listed(list, places, bands, subset.band, bundle, parallel); });
   }
   return bundles;
 }

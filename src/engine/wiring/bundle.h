@@ -68,12 +68,14 @@ struct Gain {
 // A listed synapse has one byte for its wait in a queue.
 inline constexpr std::uint32_t kListedDelays = 256;
 
-// All of a projection's synapses, or for a list those of one band of weights and at most kListedDelays
-// delays.
+class Taps;
+
+// All of a projection's synapses, or for a convolution those of one sign, or for a list those of one band of
+// weights and at most kListedDelays delays.
 struct Bundle {
   ModuleId source_module = 0;
-  NeuronRange sources;
-  NeuronRange targets;  // slots
+  NeuronRange sources;  // if they are scattered, as a selection of their history has them
+  NeuronRange targets;  // slots, with those between scattered ones
   std::uint32_t min_delay = 1;
   // One of these two is 1, and the other is the number of delays.
   std::uint32_t rows_per_source = 1;
@@ -96,6 +98,7 @@ struct Bundle {
   StoredSynapses stored;
   Shuffle shuffle;
   Receptors receptors;
+  std::shared_ptr<const Taps> taps;  // of a convolution, which has no table
 
   bool is_stored() const { return !stored.first.empty(); }
   bool is_banded() const { return unbanded_strip_bands != 0; }

@@ -86,13 +86,14 @@ GaussianTargets::GaussianTargets(const Model& model, const Projection& projectio
       sigma_(std::min<double>(projection.sigma, NormalTable::kStepsInSigma)),
       from_(population_of(model, projection.from).shape.value()),
       to_(population_of(model, projection.to).shape.value()),
-      first_source_(projection.from.ranges.front().first -
-                    population_of(model, projection.from).neurons.first) {}
+      sources_(projection.from),
+      first_neuron_(population_of(model, projection.from).neurons.first) {}
 
 void GaussianTargets::draw(std::uint32_t source, std::span<std::uint32_t> targets) const {
   static const NormalTable normal;
-  const std::uint32_t row = (first_source_ + source) / from_.columns;
-  const std::uint32_t column = (first_source_ + source) % from_.columns;
+  const std::uint32_t place = sources_.neuron_at(source) - first_neuron_;
+  const std::uint32_t row = place / from_.columns;
+  const std::uint32_t column = place % from_.columns;
   const Axis rows(normal, (row + 0.5) / from_.rows, sigma_, to_.rows);
   const Axis columns(normal, (column + 0.5) / from_.columns, sigma_, to_.columns);
   std::uint32_t* target = targets.data();

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "engine/random/random.h"
+#include "model/members.h"
 
 namespace myelin::engine {
 
@@ -20,7 +21,8 @@ class GaussianTargets {
   double sigma_;
   Shape from_;
   Shape to_;
-  NeuronId first_source_;  // within its population
+  Members sources_;
+  NeuronId first_neuron_;  // of their population
 };
 
 }  // namespace myelin::engine

@@ -11,6 +11,7 @@
 #include "engine/wiring/gaussian.h"
 #include "engine/wiring/indegree.h"
 #include "engine/wiring/store_synapses.h"
+#include "engine/wiring/synapse_lister.h"
 
 namespace myelin::engine {
 namespace {
@@ -49,15 +50,15 @@ void draw_rows(const Key& key, std::uint32_t source, const Bundle& bundle, std::
   });
 }
 
-// For the rules that join a pair at most once: `targets_of(source, targets)` gives those, ascending.
+// `targets_of(source, targets)` gives those.
 template <class TargetsOf>
 void connect_pairs(const Key& key, double work, Bundle& bundle, Parallel& parallel,
                    const TargetsOf& targets_of) {
   const auto degree_of = [&, kept = bundle.kept_targets()](std::uint32_t source) {
     thread_local std::vector<std::uint32_t> targets;
     targets_of(source, targets);
-    const auto own =
-        std::ranges::lower_bound(targets, kept.last) - std::ranges::lower_bound(targets, kept.first);
+    const auto own = std::ranges::count_if(
+        targets, [&](std::uint32_t target) { return target - kept.first < kept.size(); });
     return Degree{static_cast<std::uint32_t>(targets.size()), static_cast<std::uint32_t>(own)};
   };
   store_by_source(bundle, work, parallel, degree_of, [&](std::uint32_t source, NewSynapses& synapses) {
@@ -122,7 +123,8 @@ void connect_with_probability(double probability, const Key& key, const Key& for
 
 void connect_by_rule(const Model& model, std::uint32_t index, Bundle& bundle, Parallel& parallel) {
   const Projection& projection = model.projections[index];
-  const Key key = projection_key(model, index, Purpose::kConnections);
+  // Scattered targets get their delays afterwards, from words that must not have chosen them.
+  const Key key = projection_key(model, index, Purpose::kConnections, projection.to.scattered ? 2 : 0);
   const Key for_delays = weight_key(model, index, Purpose::kConnections);
   const double work = projection.synapses();
   const std::uint32_t sources = bundle.sources.size();
@@ -151,20 +153,39 @@ void connect_by_rule(const Model& model, std::uint32_t index, Bundle& bundle, Pa
       return connect_gaussian({model, projection, projection_key(model, index, Purpose::kConnections, 1)},
                               projection.count, for_delays, work, bundle, parallel);
     case Rule::kList:
+    case Rule::kConvolution:
       MYELIN_CHECK(false);
   }
 }
 
-void connect_listed(const SynapseList& list, const WeightBands& bands, std::size_t band, Bundle& bundle,
-                    Parallel& parallel) {
+void connect_scattered(const Model& model, std::uint32_t index, Bundle side_by_side, Bundle& bundle,
+                       Parallel& parallel) {
+  side_by_side.key = projection_key(model, index, Purpose::kConnections, 3);
+  connect_by_rule(model, index, side_by_side, parallel);
+  const Projection& projection = model.projections[index];
+  const std::vector<std::uint32_t> places = places_of(projection.to);
+  connect_pairs(weight_key(model, index, Purpose::kConnections), projection.synapses(), bundle, parallel,
+                [&](std::uint32_t source, std::vector<std::uint32_t>& joined) {
+                  thread_local SynapseLister lister;
+                  joined.clear();
+                  for (const Synapse& synapse : lister.of({&side_by_side, 1}, source))
+                    joined.push_back(places[synapse.target]);
+                });
+}
+
+void connect_listed(const SynapseList& list, std::span<const std::uint32_t> places, const WeightBands& bands,
+                    std::size_t band, Bundle& bundle, Parallel& parallel) {
   const auto belongs = [&](const std::uint64_t& packed) {
     return bands.band_of(unpacked(packed).weight) == band &&
            list.delay(packed) - bundle.min_delay < bundle.delays();
   };
+  const auto target_of = [&](ListedSynapse synapse) -> std::uint32_t {
+    return places.empty() ? synapse.target : places[synapse.target];
+  };
   const auto degree_of = [&, kept = bundle.kept_targets()](std::uint32_t source) {
     Degree degree;
     for (const std::uint64_t& packed : list.of(source)) {
-      if (belongs(packed)) degree.count(unpacked(packed).target, kept);
+      if (belongs(packed)) degree.count(target_of(unpacked(packed)), kept);
     }
     return degree;
   };
@@ -175,7 +196,7 @@ void connect_listed(const SynapseList& list, const WeightBands& bands, std::size
       const ListedSynapse synapse = unpacked(packed);
       const std::uint32_t later = list.delay(packed) - bundle.min_delay;
       const std::uint32_t wait = bundle.is_queued() ? later : 0;
-      synapses.target[index] = synapse.target;
+      synapses.target[index] = target_of(synapse);
       synapses.row[index] = later - wait;
       synapses.listed[index++] = listed_word(bundle.stored, std::abs(synapse.weight) * per_unit, wait);
     }

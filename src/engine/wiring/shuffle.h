@@ -37,7 +37,7 @@ struct Shuffle {
   // places might not fit an entry.
   static bool suits(const Projection& projection) {
     return projection.rule == Rule::kProbability && projection.probability < 1 &&
-           projection.synapses() >= 65'536 && projection.to.size() >= 256 &&
+           projection.synapses() >= 65'536 && projection.to.size() >= 256 && !projection.to.scattered &&
            projection.max_delay - projection.min_delay < 256;
   }
 

@@ -4,6 +4,7 @@
 
 #include "engine/isa.h"
 #include "engine/numerics.h"
+#include "engine/wiring/taps.h"
 
 namespace myelin {
 namespace engine {
@@ -16,6 +17,7 @@ std::span<const Synapse> SynapseLister::of(std::span<const Bundle> bundles, Neur
 }
 
 void SynapseLister::append(const Bundle& bundle, NeuronId source) {
+  if (bundle.taps) return append_convolved(bundle, source, synapses_);
   if (queues_.size() < bundle.waits) queues_.resize(bundle.waits);
   std::vector<std::uint64_t> sizes(LocatedRows::words(bundle));
   std::vector<std::uint64_t> places(bundle.is_stored() ? sizes.size() : 0);
@@ -47,6 +49,10 @@ void SynapseLister::append(const Bundle& bundle, NeuronId source) {
   }
 }
 
+void count_within(const Members& targets, std::span<Synapse> synapses) {
+  for (Synapse& synapse : synapses) synapse.target = targets.index_at(synapse.target);
+}
+
 void visit_in_batches(NeuronRange sources, const std::function<void(std::span<const Synapse>)>& visit,
                       const std::function<void(NeuronId, std::vector<Synapse>&)>& append) {
   constexpr std::size_t kVisitedAtOnce = 65'536;
@@ -73,9 +79,11 @@ void for_each_synapse(const Model& model, std::uint32_t projection,
                          numerics);
   }();
   SynapseLister lister;
+  const Members targets(spec.to);
   visit_in_batches({0, spec.from.size()}, visit, [&](NeuronId source, std::vector<Synapse>& synapses) {
     const std::span<const Synapse> more = lister.of(bundles, source);
     const auto first = synapses.insert(synapses.end(), more.begin(), more.end());
+    if (spec.to.scattered) count_within(targets, {first, synapses.end()});
     if (more.empty() || !bundles.front().is_shuffled()) return;
     std::ranges::sort(first, synapses.end(), {},
                       [](const Synapse& each) { return std::uint64_t{each.delay} << 32U | each.target; });

@@ -3,6 +3,7 @@
 
 #include "engine/delivery/synapse_kernels.h"
 #include "engine/engine.h"
+#include "model/members.h"
 
 namespace myelin::engine {
 
@@ -21,5 +22,8 @@ class SynapseLister {
 // Calls append(source, synapses) for each source, and visit() whenever they are many, and for the rest.
 void visit_in_batches(NeuronRange sources, const std::function<void(std::span<const Synapse>)>& visit,
                       const std::function<void(NeuronId, std::vector<Synapse>&)>& append);
+
+// Bundles count scattered targets with the cells between them, and users without.
+void count_within(const Members& targets, std::span<Synapse> synapses);
 
 }  // namespace myelin::engine

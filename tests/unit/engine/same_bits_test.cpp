@@ -43,17 +43,6 @@ std::vector<std::vector<TickOutput>> expected_of(const Model& model, Tick first_
   return ticks;
 }
 
-// Those that this machine has.
-std::set<std::string> instruction_sets() {
-  apply_instruction_set_limit();
-  std::set<std::string> sets;
-  for (const char* limit : {"scalar", "sse4", "avx2", "avx2-vaes", "avx512", "avx512-vaes"}) {
-    limit_instruction_set(limit);
-    sets.insert(instruction_set());
-  }
-  return sets;
-}
-
 // As many threads as a test chooses.
 struct SomeThreads final : Parallel {
   void for_each(std::size_t count, const std::function<void(std::size_t)>& body) override {

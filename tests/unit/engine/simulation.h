@@ -3,8 +3,10 @@
 
 #include <fmt/format.h>
 
+#include <set>
 #include <thread>
 
+#include "engine/isa.h"
 #include "engine/lockstep.h"
 #include "model/load.h"
 
@@ -20,6 +22,17 @@ class Threads final : public Parallel {
   }
   unsigned width() const override { return 64; }
 };
+
+// Those that this machine has.
+inline std::set<std::string> instruction_sets() {
+  engine::apply_instruction_set_limit();
+  std::set<std::string> sets;
+  for (const char* limit : {"scalar", "sse4", "avx2", "avx2-vaes", "avx512", "avx512-vaes"}) {
+    engine::limit_instruction_set(limit);
+    sets.insert(instruction_set());
+  }
+  return sets;
+}
 
 inline std::string module(std::string_view name) { return fmt::format("[[module]]\nname = '{}'\n", name); }
 

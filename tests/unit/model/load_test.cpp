@@ -89,9 +89,9 @@ TEST(Load, SortsSpikeTicksAndKeepsAll64Bits) {
 
 TEST(Load, ResolvesSlicesWithinTheModule) {
   const Model model = parse_model(kExample);
-  EXPECT_THAT(model.projections[0].from, FieldsAre(0, ElementsAre(FieldsAre(6, 14))));
-  EXPECT_THAT(model.actuators[0].from, FieldsAre(1, ElementsAre(FieldsAre(10, 100))));
-  EXPECT_THAT(model.probes[0].of, FieldsAre(0, ElementsAre(FieldsAre(71, 73))));
+  EXPECT_THAT(model.projections[0].from, FieldsAre(0, ElementsAre(FieldsAre(6, 14)), false));
+  EXPECT_THAT(model.actuators[0].from, FieldsAre(1, ElementsAre(FieldsAre(10, 100)), false));
+  EXPECT_THAT(model.probes[0].of, FieldsAre(0, ElementsAre(FieldsAre(71, 73)), false));
 }
 
 TEST(Load, LeavesSourcesOutOfTargetsOnly) {

@@ -174,7 +174,7 @@ TEST(Refusal, GroupsAndNamesThatDoNotFit) {
       {"[2:10]", "[5:5]", "is empty"},
       {"[2:10]", "[-1:5]", "[first:last]"},
       {"[2:10]", "[3]", "[first:last]"},
-      {"[2:10]", "[0:8:2]", "[first:last]"},
+      {"[2:10]", "[0:8:2:1]", "[first:last]"},
       {"[2:10]", "[0:4294967298]", "out of range"},
       {"eye.input[2:10]", "eye[0:2]", "a slice of a population"},
       {"to = \"eye\"", "to = 'eye.noise'", "only spike sources"},

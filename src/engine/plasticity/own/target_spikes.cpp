@@ -31,7 +31,7 @@ TargetSpikes::TargetSpikes(const RuleContext& context, const OwnRule& rule, std:
            own_slots_.last - context.synapses.own_slots.first},
       shown_(columns_read(rule, &SidePrograms::on_pre)),
       noted_(columns_read(rule, &SidePrograms::on_post)),
-      feed_(clipped(context.projection.to, context.layout.own_neurons()), {context.own}, rule.longest),
+      feed_(context.own_targets(context.projection), {context.own}, rule.longest),
       lanes_(rule, Side::kTarget),
       values_(own_.size() * width_),
       records_(place_of(own_.last)),
