@@ -103,15 +103,18 @@ void Slowness::see(const Evidence& evidence) {
     const Tick haste = slow && has_twins_ && is_late(copy.twin, evidence) ? kLongPatience / kTimeOut : 1;
     // A cheap move has the first chance, but may find no place to go.
     const Tick charged = has_twins_ && copy.is_movable ? (elapsed + 1) / 2 : haste * elapsed;
-    charges.slow_for = std::clamp<Tick>(charges.slow_for + (slow ? charged : -(elapsed + 1) / 2), 0,
-                                        evidence.awaits_another ? 0 : patience_);
+    // The last charge may go past the limit. After a pause several reports come at once, and a better one
+    // must not undo the verdict before anybody has read it.
+    const Tick sum =
+        slow ? std::min(charges.slow_for, patience_) + charged : charges.slow_for - (elapsed + 1) / 2;
+    charges.slow_for = evidence.awaits_another ? 0 : std::max<Tick>(sum, 0);
   }
 }
 
 std::optional<Slowness::Verdict> Slowness::verdict() const {
   for (const auto& [module, charges] : charges_) {
     if (seen_at_ > charges.saves_until + charges.grace) return Verdict{Verdict::Kind::kSaves, module};
-    if (charges.slow_for == patience_)
+    if (charges.slow_for >= patience_)
       return Verdict{has_twins_ ? Verdict::Kind::kComputes : Verdict::Kind::kHoldsUpTheRun, module};
   }
   return std::nullopt;

@@ -237,6 +237,18 @@ TEST(Slowness, ACopyThatWasAwayForAMomentHasTimeToCatchUp) {
   EXPECT_TRUE(saves_late(slowness, 5000, {.durable = 4000}));
 }
 
+TEST(Slowness, ANodeThatCatchesUpBetweenItsPausesIsBlamed) {
+  Slowness slowness({.copies = 2});
+  for (Tick due = 320; due < 5000; due += 320) {
+    for (const auto& [later, lag] : {std::pair<Tick, Tick>(0, 300), {8, 0}}) {
+      const CopyStatus own{.computed = due + later - lag, .durable = due + later - lag};
+      const CopyStatus twin{.computed = due + later, .durable = due + later};
+      slowness.see({.copies = {{{&own, due + later, 5}, {&twin, due + later, 0.3}}}, .due = due + later});
+    }
+  }
+  EXPECT_TRUE(slowness.verdict().has_value());
+}
+
 TEST_F(SlowNodeTest, TheLagOfACopyThatHasGoneIsForgotten) {
   paces[0].speed = 0.1;
   play(kSecond);
