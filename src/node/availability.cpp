@@ -177,19 +177,25 @@ Nanos Availability::poll() {
   return std::min(mark_.poll(), ask_for_unknown_members());
 }
 
-// An old file retires a member that it lacks only when `cluster up` would.
+// A file that lacks a member retires it only when `cluster up` would. What is missed stays so while a command
+// has taken this node out of the run.
 void Availability::review_missed_members() {
+  const Participant* participant = current_.participant();
+  if (participant == nullptr) return;
   std::vector<NodeSpec> missed;
-  if (const Participant* participant = current_.participant(); participant != nullptr && peers_.complete()) {
-    for (const NodeId member : participant->members()) {
-      const NodeSpec& node = participant->blueprint()->nodes[member];
-      if (!current_.is_unknown(member) || !peers_.is_missed(node.name)) continue;
-      const auto awaited = awaited_members();
-      !awaited || std::ranges::count(*awaited, node.name) > 0 ? missed.push_back(node)
-                                                              : peers_.do_without(node.name);
-    }
+  for (const NodeId member : participant->members()) {
+    const NodeSpec& node = participant->blueprint()->nodes[member];
+    if (!current_.is_unknown(member) || !peers_.is_missed(node.name)) continue;
+    const auto awaited = peers_.complete() ? awaited_members() : std::nullopt;
+    !awaited || std::ranges::count(*awaited, node.name) > 0 ? missed.push_back(node)
+                                                            : peers_.do_without(node.name);
   }
   peers_.set_missed_members(std::move(missed));
+}
+
+std::vector<NodeSpec> Availability::cluster() {
+  review_missed_members();
+  return peers_.in_service();
 }
 
 // A node that has lost its disk has also forgotten the nodes that were added since its file was written.

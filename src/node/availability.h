@@ -23,6 +23,7 @@ class Availability {
   void disconnected(Peer peer);
   Nanos poll();
   bool in_service() const { return service() == Service::kInService; }
+  std::vector<NodeSpec> cluster();  // as in a status
 
  private:
   using Service = msg::Occupancy::Service;

@@ -121,7 +121,7 @@ class NodeActor final : public Node {
                        .surveying = surveyor_.busy(),
                        .trouble = host_.disk_hangs() ? msg::kHungDisk : "",
                        .awaits_order = run != 0 && current_.left() == run};
-    if (request.with_cluster) status.cluster = peers_.in_service();
+    if (request.with_cluster) status.cluster = availability_.cluster();
     if (called_off_ == run) status.since_call_off = host_.now() - called_off_at_;
     if (is_past(run) || request.adopted > 0) return stored_.describe(to, run, request, std::move(status));
     if (current_.in(run) != nullptr) {

@@ -27,7 +27,6 @@ void PeerRegister::meet(const NodeSpec& node, std::span<const NodeSpec> listed_w
   const std::uint32_t machine = machine_among(identity_.specs, node, on_machine_of(node, listed_with));
   identity_.names.push_back(node.name);
   std::erase(record_.done_without, node.name);
-  note_arrivals();
   identity_.specs.emplace_back(node).machine = machine;
   hooks_.added(record_.added.emplace_back(identity_.specs.back()));
   changed_ = true;
@@ -70,19 +69,18 @@ bool PeerRegister::is_added(const std::string& name) const {
 }
 
 bool PeerRegister::is_missed(const std::string& name) const {
-  const auto arrival = record_.arrivals.find(name);
-  const auto came_before = [&](const std::string& listed) {
-    return record_.arrivals.at(listed) < arrival->second;
-  };
-  return arrival != record_.arrivals.end() && std::ranges::count(identity_.names, name) == 0 &&
-         std::ranges::count(record_.done_without, name) == 0 &&
-         std::ranges::all_of(std::span(identity_.names).first(in_file_), came_before);
+  return !identity_.is_local && std::ranges::count(identity_.names, name) == 0 &&
+         std::ranges::count(record_.done_without, name) == 0;
 }
 
-void PeerRegister::note_arrivals() {
-  if (!complete_ || identity_.is_local) return;
-  const auto turn = static_cast<std::uint32_t>(record_.arrivals.size());
-  for (const std::string& name : identity_.names) record_.arrivals.try_emplace(name, turn);
+std::vector<NodeSpec> PeerRegister::missed_members(const ReplicaState& log,
+                                                   std::span<const NodeSpec> nodes) const {
+  std::vector<NodeSpec> missed;
+  std::ranges::copy_if(nodes, std::back_inserter(missed), [&](const NodeSpec& node) {
+    return log.has_log() && !log.over_at_end && std::ranges::count(log.members, node.name) > 0 &&
+           std::ranges::count(log.written_off, node.name) == 0 && is_missed(node.name);
+  });
+  return missed;
 }
 
 void PeerRegister::do_without(const std::string& name) {
@@ -117,8 +115,6 @@ void PeerRegister::read() {
 
 // Once the node's own file lists an added node, only that file keeps it known.
 void PeerRegister::recall(const Record& stored) {
-  record_.arrivals = stored.arrivals;
-  note_arrivals();
   for (const NodeSpec& node : stored.added) {
     if (std::ranges::count(stored.retired, node.name) == 0) meet(node, stored.added);
   }

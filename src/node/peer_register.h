@@ -1,9 +1,8 @@
 #pragma once
 
-#include <map>
-
 #include "node/node.h"
 #include "platform/lifeline.h"
+#include "protocol/replica_state.h"
 
 namespace myelin {
 
@@ -25,9 +24,11 @@ class PeerRegister {
   void set_retired(const std::string& name, bool retired);
   // By a command, and not retired since.
   bool is_added(const std::string& name) const;
-  // Of a node that it has known, and that came after all which its file lists. That file may be an old one,
-  // so it gives no member of a halted run up.
+  // It does not know that node, and has no record of its retirement. Its file may be an old one, so that
+  // gives no member of a halted run up.
   bool is_missed(const std::string& name) const;
+  // Of the run's nodes: the members that an unfinished log waits for, and that this node misses.
+  std::vector<NodeSpec> missed_members(const ReplicaState& log, std::span<const NodeSpec> nodes) const;
   void set_missed_members(std::vector<NodeSpec> members) { missed_members_ = std::move(members); }
   // Until it knows that node again.
   void do_without(const std::string& name);
@@ -43,20 +44,17 @@ class PeerRegister {
     std::vector<NodeSpec> added;
     std::vector<std::string> retired;
     std::vector<std::string> done_without;
-    std::map<std::string, std::uint32_t> arrivals;  // of every node that it has known: 0 for the first file's
-    MYELIN_FIELDS(added, retired, done_without, arrivals)
+    MYELIN_FIELDS(added, retired, done_without)
   };
 
   void read();
   void recall(const Record& stored);
-  void note_arrivals();
   void write();
 
   Host& host_;
   NodeIdentity& identity_;
   Hooks hooks_;
   Record record_;
-  const std::size_t in_file_ = identity_.names.size();  // the first so many of those
   std::vector<NodeSpec> missed_members_;
   bool complete_ = false;
   bool changed_ = false;

@@ -171,7 +171,12 @@ void RefoundingServer::tell_holdings(RunId run, msg::HoldingsRequest request) {
         if (left) changed_();
         holdings.left = left;
         holdings.threads = threads_;
-        if (peers_ != nullptr) holdings.cluster = peers_->in_service();
+        if (peers_ != nullptr) {
+          // The node may have left the run before it had read the log.
+          holdings.cluster = peers_->in_service();
+          std::ranges::copy(peers_->missed_members(holdings.replica, holdings.roster.nodes),
+                            std::back_inserter(holdings.cluster));
+        }
         holdings.draining = draining_;
         holdings.memory = host_.memory_limit();
         reply(run, std::move(holdings));

@@ -176,14 +176,15 @@ std::string ClusterView::doubt(std::string_view stop_line) const {
     const auto spec = std::ranges::find(specs_, name, &NodeSpec::name);
     return spec == specs_.end() || spec->unlisted;
   };
-  if (std::ranges::all_of(needed, is_unlisted)) {
-    return text +
-           "; the cluster file lacks nodes that the others have not retired. Use the present file, or if "
-           "this is it, give it to `myelin cluster up`";
-  }
+  const bool unlisted = std::ranges::all_of(needed, is_unlisted);
+  if (unlisted)
+    text += "; the cluster file lacks nodes that the others have not retired. Use the present file";
+  // That retires no member of a halted run.
+  if (unlisted && progress_.over()) return text + ", or if this is it, give it to `myelin cluster up`";
   // Only a stop gives up more than one disk, or ticks that are known to have been saved.
   if (stop_line.empty() && !quorum_without(needed).doubt.empty()) stop_line = "myelin stop RUN";
-  return text + "; " + how_to_give_up(stop_line, needed);
+  return text +
+         (unlisted ? ". " + only_if_gone(stop_line, needed) : "; " + how_to_give_up(stop_line, needed));
 }
 
 std::string ClusterView::doubt_of_inputs(Tick to) const {

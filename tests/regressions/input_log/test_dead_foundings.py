@@ -53,7 +53,7 @@ def test_a_founding_beside_a_retired_member_and_a_full_disk_leaves_no_two_to_pas
     lab.start(0, 3)
     start_with_full_disk(lab, 1)
     end = saved_if_any(cli, "run") + 2000
-    resume = attempt(cli, "resume", "run", "--ticks", end)
+    resume = attempt(cli, "resume", "run", "--ticks", end, "--without", "n2")
     assert resume.returncode == 0 or "n1" in resume.stderr, resume.stderr
     lab.cut_power()
 

@@ -173,7 +173,8 @@ def test_two_members_alone_can_confirm_a_lesion_so_the_third_needs_the_operators
     lab.start(1, 3, 4)
     assert "--without n0" in cli("resume", "older", "--ticks", 1000, status=1).stderr
     lab.start(0)
-    cli("resume", "older", "--ticks", at + 500)
+    assert "--without n2" in cli("resume", "older", "--ticks", at + 500, status=1).stderr
+    cli("resume", "older", "--ticks", at + 500, "--without", "n2")
     assert f"m.interventions,{at}," in cli("export", "older", "inputs").stdout
 
 

@@ -75,13 +75,20 @@ class Trial:
     def gather(self):
         self.order(["gather", "run", "--out", "gathered"], lambda _: self.read("gathered"))
 
-    def stop(self):
+    def stop(self, *options):
         def judge(result):  # any further line is a warning
             if found := re.fullmatch(r"stopped at saved tick (\d+)", (result.stdout + result.stderr).strip()):
                 with promise():
                     assert int(found[1]) >= self.given.end
 
-        self.order(["stop", "run"], judge)
+        self.order(["stop", "run", *options], judge)
+
+    def stop_without_n0(self):
+        """A file that lacks a member of a halted run does not give it up."""
+        self.lab.start_all_but()
+        if self.waiting:
+            self.settle()
+        self.stop("--without", "n0")
 
     def resume(self):
         def judge(_):
@@ -147,7 +154,7 @@ SITUATIONS = [
         Trial.resume,
     ),
     situation(histories.extended_without_one, [1], emptied(0), Trial.await_repair, Trial.read),
-    situation(histories.halted_without_one, [1], replaced(0), Trial.gather),
+    situation(histories.halted_without_one, [1], replaced(0), Trial.gather, Trial.stop_without_n0),
     situation(histories.given_up_and_then_extended, [0], emptied(1), Trial.await_repair, Trial.resume),
     situation(histories.halted_without_one, [1], damaged(0, "input-log/*", 3 / 4), Trial.read),
     situation(histories.extended_in_two_steps, [1, 3], intact, Trial.await_repair, Trial.read),

@@ -91,12 +91,19 @@ def test_a_machine_that_was_given_up_and_comes_back_changes_no_tick(cli, then):
     assert readable_record(cli, "run", 4500) == before
 
 
-def test_a_halted_run_has_a_leader_again_once_its_lost_member_is_retired(cli):
+def test_a_halted_run_has_a_leader_again_only_once_its_lost_member_is_given_up(cli):
     lab = Lab(cli)
     begin_on_first_three(lab, 60000)
     saved = cli.wait_for_saved("run", 500)["saved_ticks"]
     lab.cut_power()
     lab.relist(0, 2)
+    lab.start()
+    for command in ("digest", "stop"):
+        assert "--without n1" in cli(command, "run", status=1).stderr
+    cli.start("resume", "run", *without(1))
+    lab.leader("run")
+    saved = cli.wait_for_saved("run", saved + 500)["saved_ticks"]
+    lab.cut_power()
     lab.start()
     lab.leader("run")
     assert cli.status("run")["saved_ticks"] >= saved

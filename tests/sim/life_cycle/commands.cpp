@@ -76,8 +76,9 @@ RunLife::Exit RunLife::resume(const Path& folder, const Interruptions& interrupt
   return exit;
 }
 
-RunLife::Exit RunLife::stop(const Path& folder, const Interruptions& interruptions) {
-  const auto command = [&, owed = given_.saved(), gone = given_up()] {
+RunLife::Exit RunLife::stop(const Path& folder, const Interruptions& interruptions,
+                            const std::vector<std::string>& gone) {
+  const auto command = [&, owed = given_.saved()] {
     const Stopped stopped = stop_run(RunFolder::open(folder), gone);
     require(stopped.saved >= owed && stopped.caveat.empty(), "`stop` keeps {} of {} saved ticks. {}",
             stopped.saved, owed, stopped.caveat);

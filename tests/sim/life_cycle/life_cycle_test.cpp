@@ -356,6 +356,26 @@ TEST_P(OldDisks, NodesThatGoBackToTheirFirstFileWaitForAMemberOfAHaltedRun) {
   EXPECT_GE(site.stop().saved, saved);
 }
 
+// Every disk has known all three nodes from its start.
+TEST_P(OldDisks, NodesThatStartWithoutAMemberOfAHaltedRunWaitForIt) {
+  site.found(100);
+  world[1].lose_power();
+  const Disk backup = world[0].files().durable();
+  const Tick saved = save_on(1000);
+  const std::vector<Disk> images = switch_off();
+  site.remove_without_restarts(2);
+  site.add_without_restarts();
+  start_from({backup, images[1]});
+  // The second follows a founding that was refused, and the third finds the nodes reading their disks.
+  world.run_for(10 * kSecond);
+  EXPECT_THROW(site.stop(), RunError);
+  EXPECT_THROW(site.stop(), RunError);
+  site.cut_power();
+  EXPECT_THROW(site.resume(kEnd, saved), RunError);
+  site.list(2);
+  EXPECT_GE(site.stop().saved, saved);
+}
+
 TEST_P(OldDisks, ABackupThatWasStoppedIsToldFromARunWithManyEvents) {
   site.found(100);
   std::vector<Disk> backups;

@@ -219,7 +219,7 @@ void RunLife::finish() {
   calm_ = true;
   written_off_ = false;
   turn_all_on();
-  settle_added_members();
+  settle_missed_member();
   if (has_slips_) settle_retirements();
   stop_forks();
   const Path folder = any_folder();

@@ -45,7 +45,10 @@ class RunLife {
   Exit report(const char* command, const Path& folder, Exit exit);
   Exit read(const Path& folder, Given& given, bool follow, const Interruptions& interruptions);
   Exit resume(const Path& folder, const Interruptions& interruptions);
-  Exit stop(const Path& folder, const Interruptions& interruptions);
+  Exit stop(const Path& folder, const Interruptions& interruptions) {
+    return stop(folder, interruptions, given_up());
+  }
+  Exit stop(const Path& folder, const Interruptions& interruptions, const std::vector<std::string>& gone);
   Exit verify(const Path& folder, const Interruptions& interruptions);
   void gather(const Path& folder);
   void fork(const Path& folder);
@@ -89,7 +92,7 @@ class RunLife {
   void bring_former_machine_back();
   void fail_reads();
   void crash_between_writes(NodeId machine);
-  void settle_added_members();
+  void settle_missed_member();
   void settle_retirements();
   void check_nothing_set_aside();
   void delete_in_progress();

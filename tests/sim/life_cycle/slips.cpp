@@ -6,8 +6,8 @@
 #include "base/members.h"
 #include "client/cluster/cluster_file.h"
 #include "client/connection.h"
+#include "control/founding/generation_files.h"
 #include "control/founding/giving_up.h"
-#include "launch/life_cycle.h"
 #include "sim/cluster/violation.h"
 #include "sim/life_cycle/run_life.h"
 
@@ -152,28 +152,29 @@ void RunLife::crash_between_writes(NodeId machine) {
   });
 }
 
-// Taking the last added machine out gives an earlier file again, and that retires no member of a halted run.
-void RunLife::settle_added_members() {
-  const Path& folder = folders_.front();
-  for (const NodeId machine : retired_) {
-    if (std::ranges::count(files_.front(), machine) > 0) continue;
-    const std::string name = Site::name_of(machine);
-    const std::string doubt = "all three members of the input log, and there is no answer from " + name + ";";
-    if (read(folder, given_, false, {.kill = 120 * kSecond}).complaint.find(doubt) == std::string::npos)
-      continue;
-    const auto command = [&] { stop_run(RunFolder::open(folder), {name}); };
-    report("stop without an added machine", folder, terminal_.run(command, {.kill = 120 * kSecond}));
-  }
+// Taking a member of a halted run out of the file does not give it up. No other machine may be waited for.
+void RunLife::settle_missed_member() {
+  if (std::ranges::count(retired_, victim_) == 0) return;
+  const std::string name = Site::name_of(victim_);
+  const std::string doubt = "all three members of the input log, and there is no answer from " + name + ";";
+  if (read(folders_.front(), given_, false, {.kill = 120 * kSecond}).complaint.find(doubt) ==
+      std::string::npos)
+    return;
+  const auto is_halted_with_it = [&](NodeId machine) {
+    Disk disk = world_[machine].files().durable();
+    const ReplicaState log = read_replica(disk, run_);
+    return log.has_log() && !log.over_at_end && std::ranges::count(log.members, name) > 0;
+  };
+  require(std::ranges::any_of(site_.listed(), is_halted_with_it), "readers wait for {} needlessly", name);
+  const Exit exit = stop(folders_.front(), {.kill = 120 * kSecond}, {name});
+  require(exit.done(), "`stop --without {}` fails: {}", name, exit.complaint);
 }
 
 // `cluster up` retires no member of a halted run until the operator has given it up.
 void RunLife::settle_retirements() {
   world_.run_for(kSecond);
-  if (std::ranges::count(retired_, victim_) > 0) {
-    const auto command = [&] { stop_run(RunFolder::open(folders_.front()), {Site::name_of(victim_)}); };
-    report("stop without a retired machine", folders_.front(),
-           terminal_.run(command, {.kill = 120 * kSecond}));
-  }
+  if (std::ranges::count(retired_, victim_) > 0)
+    stop(folders_.front(), {.kill = 120 * kSecond}, {Site::name_of(victim_)});
   cluster_up();
 }
 
