@@ -26,9 +26,10 @@ end = time.time() + 40
 while not CONTROL and "n2 failed: too slow" not in text("cmd.log"):
     need(time.time() < end, "n2 is not found slow")
     c.tell("n2", 19)
-    time.sleep(0.3)
+    # Seals wait for n2. After a pause of 190 ms its twins would be as late, and it would not be to blame.
+    time.sleep(0.12)
     c.tell("n2", 18)
-    time.sleep(0.02)
+    time.sleep(0.008)
 leader = c.leader_in(["n0", "n1"])
 c.cut([leader], ["n2"])
 time.sleep(25)
