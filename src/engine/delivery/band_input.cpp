@@ -102,7 +102,7 @@ void BandInput::plan_channels() {
 }
 
 // Each of these would otherwise be a miss that waits for the one before.
-void BandInput::prefetch_index() const {
+void BandInput::prefetch_index(Step step) const {
   Burst burst;
   burst.add(feeds_.data(), feeds_.size());
   burst.add(channels_.data(), channels_.size());
@@ -116,7 +116,7 @@ void BandInput::prefetch_index() const {
     burst.add(&waiting.bundle->targets, 1);
     burst.add(&waiting.bundle->gain, 1);
     burst.add(&waiting.bundle->weights, 1);
-    waiting.words.prefetch_index(burst);
+    waiting.words.prefetch_index(step, burst);
     waiting.subrows.prefetch_index(burst);
   }
   burst.fetch();
@@ -124,7 +124,7 @@ void BandInput::prefetch_index() const {
 
 void BandInput::admit(Step first, std::uint32_t steps, Step ago) {
   constexpr std::size_t kSpikesWorthPrefetching = 128;
-  if (leaves_cache_) prefetch_index();
+  if (leaves_cache_) prefetch_index(first);
   thread_local std::vector<Arrival> room;
   if (room.size() < feeds_.size() * steps) room.resize(feeds_.size() * steps);
   thread_local std::vector<CutSpikes> tapped;

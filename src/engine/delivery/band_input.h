@@ -69,7 +69,7 @@ class alignas(kCacheLine) BandInput {
   };
 
   std::uint32_t strip_of(const Bundle& bundle) const { return band_ - bundle.first_strip; }
-  void prefetch_index() const;
+  void prefetch_index(Step step) const;
   static std::uint64_t sum(const Channel& channel, Step step, const StripSums& to);
   Channel& channel_for(const Inflow& inflow);
   WaitingSynapses& waiting_for(const Inflow& inflow);

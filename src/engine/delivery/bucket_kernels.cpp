@@ -12,9 +12,9 @@ namespace myelin::engine::HWY_NAMESPACE {
 // In synapse_kernels.cpp.
 void sum_words(const Subrows& subrows, const Batch& batch, std::size_t size, const StripSums& to);
 
-inline const Key& common_key() {
+HWY_INLINE Generator common_generator(const Quad& base) {
   static const Key key = Key(Quad{}).with_common_rounds();
-  return key;
+  return {key, base, WithoutStarts{}};
 }
 
 template <class Entry>
@@ -28,79 +28,86 @@ void put_subrows(const Arrival& arrival, WaitingSubrows::Writer& writer) {
   }
 }
 
-// Puts queued bundles' synapses in buckets. An arrival has few, so many take each long chain of operations
+// Puts queued bundles' synapses in buckets. A spike has few, and often none, so many go through each stage
 // together.
 class WordQueuer {
  public:
   explicit WordQueuer(const BandedStrip& any) : buckets_(any.waiting->words), width_(any.width) {}
 
-  HWY_NOINLINE void add(const Arrival& arrival) {
+  HWY_INLINE void add(const Arrival& arrival) {
     const BandedStrip& strip = *arrival.strip;
     const std::uint32_t mask = UINT32_MAX >> (32 - 8 * strip.table.entry_bytes);
-    const Generator generator(common_key(), strip.counter);
-    const Words due = hn::Set(kWord, static_cast<std::uint32_t>(arrival.due));
-    std::uint32_t filled = filled_;
+    const auto due = static_cast<std::uint32_t>(arrival.due);
     for (const NeuronId neuron : arrival.spikes) {
       const std::uint32_t source = neuron - strip.sources.first;
-      const std::uint32_t size = (strip.table.entries(source, 1) - strip.table.entries(source, 0)) & mask;
-      std::uint32_t done = 0;
+      std::uint32_t left = (strip.table.entries(source, 1) - strip.table.entries(source, 0)) & mask;
+      std::uint32_t first = strip.counter[0];
       do {
-        const std::uint32_t piece = std::min(size - done, kPiece);
-        const std::uint32_t written = std::max(piece, strip.usual_subrow);
-        generator.fill(done, source, words_ + filled, written);
-        for (std::uint32_t at = 0; at < written; at += kWidth) hn::StoreU(due, kWord, dues_ + filled + at);
-        if ((filled += piece) < kAtOnce) continue;
-        end_run(strip, std::exchange(filled, 0));
-        flush();
-      } while ((done += kPiece) < size);
+        if (count_ == kAtOnce) flush();
+        const std::uint32_t size = std::min(left, kLeastDrawn);
+        vectors_[count_] = {{first, source, strip.counter[2], strip.counter[3]}, &strip, due, size};
+        count_ += size > 0 ? 1 : 0;
+        first += kLeastDrawn / 4;
+        left -= size;
+      } while (left > 0);
     }
-    end_run(strip, filled);
   }
 
   HWY_NOINLINE void flush() {
+    const std::span vectors(vectors_, std::exchange(count_, 0));
+    if (vectors.empty()) return;
+    alignas(64) std::uint32_t words[kRoom];
+    alignas(64) std::uint32_t dues[kRoom];
     alignas(64) std::uint32_t waits[kRoom];
-    std::uint32_t first = 0;
-    // As in Decoder::wait(), a delay comes from what the choice of a target leaves over.
-    for (const auto [strip, end] : std::span(runs_, std::exchange(run_count_, 0))) {
-      if (strip->delays.is_uniform()) {
-        for (const std::uint64_t count = strip->waits; first < end; ++first)
-          waits[first] = words_[first] * width_ * count >> 32U;
-      } else {
-        strip->delays.draw_all({words_ + first, end - first}, width_, waits + first);
-      }
-      first = end;
+    std::fill_n(vectors.end(), kAbreast, Vector{});
+    const Generator generator = common_generator({});
+    std::uint32_t size = 0;
+    for (std::size_t first = 0; first < vectors.size(); first += kAbreast) {
+      const Vector* const next = &vectors[first];
+      generator.fill_keyed([&](std::uint32_t at) MYELIN_INLINE -> const Quad& { return next[at].counter; },
+                           [&](std::uint32_t at) MYELIN_INLINE {
+                             for (std::uint32_t lane = 0; lane < kLeastDrawn; lane += kWidth)
+                               hn::StoreU(hn::Set(kWord, next[at].due), kWord, dues + size + lane);
+                             return words + std::exchange(size, size + next[at].size);
+                           });
+    }
+    std::uint32_t done = 0;
+    for (auto next = vectors.begin(); next != vectors.end();) {
+      const BandedStrip& strip = *next->strip;
+      std::uint32_t end = done;
+      for (; next != vectors.end() && next->strip->has_delays_of(strip); ++next) end += next->size;
+      draw_waits(strip, {words + done, words + end}, waits + done);
+      done = end;
     }
     Buckets<std::uint32_t>::Writer buckets(buckets_);
 #pragma GCC unroll 4
-    for (std::uint32_t at = 0; at < first; ++at) buckets.push(dues_[at] + waits[at], words_[at]);
-    filled_ = 0;
+    for (std::uint32_t at = 0; at < size; ++at) buckets.push(dues[at] + waits[at], words[at]);
   }
 
  private:
-  static constexpr std::uint32_t kAtOnce = 512;
-  static constexpr std::uint32_t kRoom = kAtOnce + kPiece + kLanes;
+  static constexpr std::uint32_t kAtOnce = 128;
+  static constexpr std::uint32_t kRoom = (kAtOnce + 2) * kLanes;
 
-  // Of words with the same delays.
-  struct Run {
+  // Some of a spike's words, which are still to be drawn.
+  struct Vector {
+    Quad counter;
     const BandedStrip* strip;
-    std::uint32_t end;
+    std::uint32_t due;
+    std::uint32_t size;
   };
 
-  HWY_INLINE void end_run(const BandedStrip& strip, std::uint32_t end) {
-    if (std::exchange(filled_, end) == end) return;
-    const BandedStrip* const last = run_count_ > 0 ? runs_[run_count_ - 1].strip : nullptr;
-    if (last == nullptr || last->waits != strip.waits || !last->delays.shares_table_with(strip.delays))
-      ++run_count_;
-    runs_[run_count_ - 1] = {&strip, end};
+  // As in Decoder::wait(), a delay comes from what the choice of a target leaves over.
+  void draw_waits(const BandedStrip& strip, std::span<const std::uint32_t> words,
+                  std::uint32_t* waits) const {
+    if (!strip.delays.is_uniform()) return strip.delays.draw_all(words, width_, waits);
+    for (const std::uint64_t count = strip.waits; const std::uint32_t word : words)
+      *waits++ = word * width_ * count >> 32U;
   }
 
-  alignas(64) std::uint32_t words_[kRoom];
-  alignas(64) std::uint32_t dues_[kRoom];
-  Run runs_[kAtOnce];
+  Vector vectors_[kAtOnce + kAbreast];
   Buckets<std::uint32_t>& buckets_;
   std::uint32_t width_;
-  std::uint32_t filled_ = 0;
-  std::uint32_t run_count_ = 0;
+  std::uint32_t count_ = 0;
 };
 
 void put(std::span<const Arrival> arrivals, Step first) {
@@ -124,18 +131,26 @@ void put(std::span<const Arrival> arrivals, Step first) {
 class DueSubrows {
  public:
   static constexpr std::uint32_t kTile = WaitingSubrows::kTile;
-  static constexpr std::uint32_t kMostTiles = 32;
+  // Tiles are listed together only within an aligned run of so many.
+  static constexpr std::uint32_t kWindow = 256;
+  static constexpr std::uint32_t kMostTiles = 64;
 
-  HWY_INLINE DueSubrows(const WaitingSubrows& waiting, WaitingSubrows::Run tiles, std::uint32_t step)
-      : counters_(waiting.counters(tiles.first)) {
+  HWY_INLINE DueSubrows(const WaitingSubrows& waiting, std::uint32_t first_tile)
+      : waiting_(waiting), origin_(round_down(first_tile, kWindow)) {}
+
+  // Takes from `tiles` as many as it has room for.
+  HWY_INLINE void list(WaitingSubrows::Run& tiles, std::uint32_t step) {
+    if (tiles.first - origin_ >= kWindow) return;
+    const std::uint32_t taken = std::min({tiles.count, origin_ + kWindow - tiles.first, kMostTiles - tiles_});
     const hn::Rebind<std::uint8_t, decltype(kWord)> bytes;
-    Words places = hn::Iota(kWord, 0) * hn::Set(kWord, kNextCounter);
-    std::uint32_t* end = left_;
-    for (std::uint32_t tile = tiles.first; tile < tiles.first + tiles.count; ++tile) {
-      const std::uint8_t* sizes = waiting.sizes(tile, step).data();
+    Words places = hn::Iota(kWord, (tiles.first - origin_) * kTile) * hn::Set(kWord, kNextCounter);
+    std::uint32_t* end = left_ + count_;
+    const WaitingSubrows::Reader reader(waiting_);
+    for (std::uint32_t tile = tiles.first; tile < tiles.first + taken; ++tile) {
+      const std::uint8_t* sizes = reader.sizes(tile, step).data();
 #pragma GCC unroll 4
       for (std::uint32_t lane = 0; lane < kTile; lane += kCacheLine / sizeof(Quad))
-        __builtin_prefetch(waiting.counters(tile) + lane);
+        __builtin_prefetch(reader.counters(tile) + lane);
 #pragma GCC unroll 4
       for (std::uint32_t lane = 0; lane < kTile; lane += kWidth) {
         end = keep_unfinished(places | hn::PromoteTo(kWord, hn::LoadU(bytes, sizes + lane)), end);
@@ -143,6 +158,8 @@ class DueSubrows {
       }
     }
     end_at(end);
+    tiles_ += taken;
+    tiles = {tiles.first + taken, tiles.count - taken};
   }
 
   // Begins the next pass, and returns how many subrows it has.
@@ -162,9 +179,9 @@ class DueSubrows {
   }
 
   // Appends the words of some of the pass's subrows, and returns the new end.
-  HWY_NOINLINE std::uint32_t* draw(const Quad& base, NeuronRange some, std::uint32_t* words) const {
-    const Generator generator(common_key(), base);
-    const auto* counters = reinterpret_cast<const char*>(counters_);
+  HWY_INLINE std::uint32_t* draw(const Quad& base, NeuronRange some, std::uint32_t* words) const {
+    const Generator generator = common_generator(base);
+    const auto* counters = reinterpret_cast<const char*>(WaitingSubrows::Reader(waiting_).counters(origin_));
     generator.unswitched([&]() MYELIN_INLINE {
       for (const auto* next = present_ + some.first; next < present_ + some.last; next += kAbreast) {
         generator.fill_keyed(
@@ -195,7 +212,9 @@ class DueSubrows {
 
   alignas(64) std::uint32_t left_[kMostTiles * kTile + kLanes];
   alignas(64) std::array<std::uint16_t, 2> present_[kMostTiles * kTile + kAbreast];
-  const Quad* counters_;
+  const WaitingSubrows& waiting_;
+  std::uint32_t origin_;
+  std::uint32_t tiles_ = 0;
   std::uint32_t count_ = 0;
 };
 
@@ -213,15 +232,15 @@ std::uint64_t sum_due(WaitingSynapses& waiting, Step step, const StripSums& to) 
     sum_words(like, batch, end - batch.words, to);
     total += std::exchange(end, batch.words) - batch.words;
   };
-  for (const auto [first, tiles] : waiting.subrows.runs(step)) {
-    for (std::uint32_t done = 0; done < tiles; done += DueSubrows::kMostTiles) {
-      DueSubrows due(waiting.subrows, {first + done, std::min(tiles - done, DueSubrows::kMostTiles)}, step);
-      Quad base = {0, static_cast<std::uint32_t>(step), 0, 0};
-      for (std::uint32_t count = due.pass(); count > 0; count = due.pass(), base[0] += kLeastDrawn / 4) {
-        for (std::uint32_t at = 0; at < count; at += kSubrowsAtOnce) {
-          end = due.draw(base, {at, std::min(at + kSubrowsAtOnce, count)}, end);
-          flush_from(kEnoughWords);
-        }
+  for (auto [older, newer] = waiting.subrows.runs(step); older.count + newer.count > 0;) {
+    DueSubrows due(waiting.subrows, (older.count > 0 ? older : newer).first);
+    due.list(older, step);
+    due.list(newer, step);
+    Quad base = {0, static_cast<std::uint32_t>(step), 0, 0};
+    for (std::uint32_t count = due.pass(); count > 0; count = due.pass(), base[0] += kLeastDrawn / 4) {
+      for (std::uint32_t at = 0; at < count; at += kSubrowsAtOnce) {
+        end = due.draw(base, {at, std::min(at + kSubrowsAtOnce, count)}, end);
+        flush_from(kEnoughWords);
       }
     }
   }

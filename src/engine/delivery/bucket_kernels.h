@@ -25,6 +25,9 @@ struct WaitingSynapses {
 // One strip of a bundle, and where its synapses wait.
 struct BandedStrip {
   const std::uint8_t* entries_of(NeuronId neuron) const { return table.address(neuron - sources.first, 0); }
+  bool has_delays_of(const BandedStrip& other) const {
+    return waits == other.waits && delays.shares_table_with(other.delays);
+  }
 
   NeuronRange sources;
   SubrowTable::Words table;

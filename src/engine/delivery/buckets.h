@@ -62,12 +62,14 @@ class Buckets {
   }
 
   // In a large module all this has left the cache since the last round.
-  void prefetch_index(Burst& burst) const {
-    burst.add(ends_.data(), ends_.size());
+  void prefetch_index(std::uint32_t step, Burst& burst) const {
+    if (links_.empty()) return;
+    for (std::size_t later = 0; later < std::min(ends_.size(), 2 * kLikeliestSteps);
+         later += kCacheLine / sizeof ends_[0])
+      burst.add(&ends_[(step + later) & (ends_.size() - 1)], 1);
     burst.add(links_.data(), links_.size());
   }
   void prefetch_for_pushes(std::uint32_t step) const {
-    constexpr std::size_t kLikeliestSteps = 128;
     if (links_.empty()) return;
     for (std::size_t later = 0; later < std::min(ends_.size(), kLikeliestSteps); ++later)
       prefetch_lines(ends_[(step + later) & (ends_.size() - 1)], 1);
@@ -80,6 +82,7 @@ class Buckets {
   }
 
  private:
+  static constexpr std::size_t kLikeliestSteps = 128;
   static constexpr std::size_t kLines = kChunk * sizeof(T) / kCacheLine;
 
   [[gnu::always_inline]] void prefetch_lines(std::uint32_t first, std::size_t lines) const {

@@ -11,11 +11,24 @@ namespace {
 constexpr std::uint32_t kTile = WaitingSubrows::kTile;
 constexpr Step kStepsBetweenTrims = 4096;
 
-__m128i load_bytes(const std::uint8_t* from) {
-  return _mm_loadu_si128(reinterpret_cast<const __m128i*>(from));
-}
+__m128i load_bytes(const void* from) { return _mm_loadu_si128(static_cast<const __m128i*>(from)); }
 
 void store_bytes(__m128i bytes, std::uint8_t* to) { _mm_storeu_si128(reinterpret_cast<__m128i*>(to), bytes); }
+
+// From sizes_at(first), which gives 16 at a time. Returns the largest in each of those places.
+[[gnu::always_inline]] inline __m128i write_sizes(std::uint32_t count, std::uint8_t* to,
+                                                  const auto& sizes_at) {
+  const __m128i places = _mm_setr_epi8(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+  __m128i largest = _mm_setzero_si128();
+  const auto write = [&](__m128i sizes, std::uint32_t at) {
+    store_bytes(sizes, to + at);
+    largest = _mm_max_epu8(largest, sizes);
+  };
+  std::uint32_t at = 0;
+  for (; at + kTile < count; at += kTile) write(sizes_at(at), at);
+  write(sizes_at(at) & _mm_cmplt_epi8(places, _mm_set1_epi8(static_cast<char>(count - at))), at);
+  return largest;
+}
 
 // Of a square of 16 by 16 bytes: how many columns there are up to the last that is not all zero.
 std::uint32_t columns_in_use(const std::uint8_t* square, std::size_t stride) {
@@ -73,15 +86,9 @@ WaitingSubrows::Writer::Writer(WaitingSubrows& waiting, Step first)
 
 void WaitingSubrows::Writer::add(std::span<const std::uint8_t> entries, const Quad& counter, Step due) {
   const std::uint32_t delays = entries.size() - 1;
-  const auto sizes_at = [&](std::uint32_t at) {
+  write_sizes(delays, sizes_from(due), [&](std::uint32_t at) {
     return _mm_sub_epi8(load_bytes(entries.data() + at + 1), load_bytes(entries.data() + at));
-  };
-  std::uint8_t* const sizes = sizes_from(due);
-  std::uint32_t at = 0;
-  for (; at + kTile < delays; at += kTile) store_bytes(sizes_at(at), sizes + at);
-  const __m128i places = _mm_setr_epi8(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
-  const __m128i own = _mm_cmplt_epi8(places, _mm_set1_epi8(static_cast<char>(delays - at)));
-  store_bytes(sizes_at(at) & own, sizes + at);
+  });
   close_lane(counter, due, delays);
 }
 
@@ -89,20 +96,24 @@ void WaitingSubrows::Writer::add(std::span<const std::uint8_t> entries, const Qu
 void WaitingSubrows::Writer::add(std::span<const std::uint16_t> entries, Quad counter, Step due) {
   constexpr int kInLane = 240;
   const std::uint32_t delays = entries.size() - 1;
-  for (int done = 0, largest = 1; done < largest; done += kInLane, counter[0] += kInLane / 4) {
-    std::uint8_t* const sizes = sizes_from(due);
-    for (std::uint32_t at = 0; at < delays; ++at) {
-      const int size = static_cast<std::uint16_t>(entries[at + 1] - entries[at]);
-      largest = std::max(largest, size);
-      sizes[at] = std::clamp(size - done, 0, kInLane);
-    }
+  for (int done = 0;; done += kInLane, counter[0] += kInLane / 4) {
+    const auto in_lane = [&](std::uint32_t at) {
+      const __m128i sizes =
+          _mm_sub_epi16(load_bytes(entries.data() + at + 1), load_bytes(entries.data() + at));
+      const __m128i left = _mm_subs_epu16(sizes, _mm_set1_epi16(static_cast<std::int16_t>(done)));
+      return _mm_sub_epi16(left, _mm_subs_epu16(left, _mm_set1_epi16(kInLane)));
+    };
+    const __m128i largest = write_sizes(delays, sizes_from(due), [&](std::uint32_t at) {
+      return _mm_packus_epi16(in_lane(at), in_lane(at + kTile / 2));
+    });
     close_lane(counter, due, delays);
+    if (_mm_movemask_epi8(_mm_cmpeq_epi8(largest, _mm_set1_epi8(static_cast<char>(kInLane)))) == 0) return;
   }
 }
 
-void WaitingSubrows::Writer::close_lane(Quad counter, Step due, std::uint32_t delays) {
-  counters_[lanes_] = counter;
-  counters_[lanes_][1] -= due;
+[[gnu::always_inline]] inline void WaitingSubrows::Writer::close_lane(const Quad& counter, Step due,
+                                                                      std::uint32_t delays) {
+  counters_[lanes_] = {counter[0], counter[1] - static_cast<std::uint32_t>(due), counter[2], counter[3]};
   steps_ = std::max<std::uint32_t>(steps_, due - first_ + delays);
   if (++lanes_ == kTile) flush();
 }
@@ -127,6 +138,7 @@ void WaitingSubrows::Writer::flush() {
          : move_transposed<false>)(staged_ + step, stride_, &waiting_.sizes_[tile * waiting_.span_ + step]);
   }
   written = std::max(written, steps);
+  waiting_.sizes_[tile * waiting_.span_ + written] = {};
   waiting_.open_lanes_ = lanes_ %= kTile;
   if (lanes_ == 0) first_ = round_;
 }
@@ -169,11 +181,12 @@ void WaitingSubrows::drop_before(Step step) {
 }
 
 void WaitingSubrows::prefetch_sizes(Step first, std::uint32_t steps, Burst& burst) const {
+  const Reader reader(*this);
   for (const Run& run : runs(first + steps - 1)) {
     for (std::uint32_t tile = run.first; tile < run.first + run.count; ++tile) {
       std::uintptr_t* lines = burst.room_for(2);
-      *lines++ = std::bit_cast<std::uintptr_t>(&sizes(tile, first));
-      *lines++ = std::bit_cast<std::uintptr_t>(&sizes(tile, first + steps - 1));
+      *lines++ = std::bit_cast<std::uintptr_t>(&reader.sizes(tile, first));
+      *lines++ = std::bit_cast<std::uintptr_t>(&reader.sizes(tile, first + steps - 1));
       burst.end_at(lines);
     }
   }

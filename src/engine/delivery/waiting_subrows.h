@@ -21,6 +21,10 @@ class WaitingSubrows {
   // Of a tile's subrows in one step.
   using Sizes = std::array<std::uint8_t, kTile>;
 
+  struct Life {
+    std::uint32_t first;
+    std::uint32_t steps;  // The sizes of the next are zero.
+  };
   // Tiles that adjoin in memory.
   struct Run {
     std::uint32_t first;
@@ -42,7 +46,7 @@ class WaitingSubrows {
 
    private:
     std::uint8_t* sizes_from(Step due) const { return staged_ + lanes_ * stride_ + (due - first_); }
-    void close_lane(Quad counter, Step due, std::uint32_t delays);
+    void close_lane(const Quad& counter, Step due, std::uint32_t delays);
 
     WaitingSubrows& waiting_;
     const Step round_;  // its first step
@@ -54,9 +58,31 @@ class WaitingSubrows {
     std::uint32_t steps_ = 0;
   };
 
+  // Small enough to stay in registers.
+  class Reader {
+   public:
+    explicit Reader(const WaitingSubrows& waiting)
+        : lives_(waiting.lives_.data()),
+          counters_(waiting.counters_.data()),
+          sizes_(waiting.sizes_.data()),
+          span_(waiting.span_) {}
+
+    // Adding a step to the second word of one gives the counter of the subrow that is then due.
+    const Quad* counters(std::size_t tile) const { return counters_ + tile * kTile; }
+    const Sizes& sizes(std::size_t tile, std::uint32_t step) const {
+      return sizes_[tile * span_ + std::min(step - lives_[tile].first, std::uint32_t{lives_[tile].steps})];
+    }
+
+   private:
+    const Life* lives_;
+    const Quad* counters_;
+    const Sizes* sizes_;
+    std::size_t span_;
+  };
+
   // While there is no tile: the most steps from the start of a round to the end of its spikes' delays.
   void span(std::uint32_t steps) {
-    span_ = std::max<std::uint32_t>(span_, round_up(steps + kOpenSteps, kTile));
+    span_ = std::max<std::uint32_t>(span_, round_up(steps + kOpenSteps + 1, kTile));
   }
   bool has(Step step) const { return count_ > (step < summed_before_ ? summed_ : 0); }
   // The tiles that are left then count as summed up to that step.
@@ -69,13 +95,6 @@ class WaitingSubrows {
     const auto to_end = std::min<std::uint32_t>(count_ - summed, lives_.size() - first);
     return {{{first, to_end}, {0, count_ - summed - to_end}}};
   }
-  // Adding a step to the second word of one gives the counter of the subrow that is then due.
-  const Quad* counters(std::size_t tile) const { return counters_.data() + tile * kTile; }
-  const Sizes& sizes(std::size_t tile, std::uint32_t step) const {
-    static constexpr Sizes kNone{};
-    const std::uint32_t age = step - lives_[tile].first;
-    return age < lives_[tile].steps ? sizes_[tile * span_ + age] : kNone;
-  }
 
   void prefetch_index(Burst& burst) const { burst.add(lives_.data(), lives_.size()); }
   // Each tile has them in another cache line, which the processor cannot foresee.
@@ -83,11 +102,6 @@ class WaitingSubrows {
 
  private:
   static constexpr std::uint32_t kOpenSteps = 16;
-
-  struct Life {
-    std::uint32_t first;
-    std::uint32_t steps;
-  };
 
   std::size_t newest() const {
     return head_ + count_ - (head_ + count_ > lives_.size() ? lives_.size() : 0) - 1;

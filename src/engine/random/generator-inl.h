@@ -20,17 +20,22 @@ inline constexpr std::uint32_t kLeastDrawn = std::max(kWidth, 4U);
 // Vectors that go through the rounds side by side. One after another, their waiting rounds clog the
 // processor.
 inline constexpr std::uint32_t kAbreast = 4;
+// For a Generator whose first_round(), start() and fill_start() are not used. Preparing those takes as long
+// as drawing a hundred words.
+struct WithoutStarts {};
 
 #if HWY_TARGET <= HWY_SSE4
 
 class Generator {
  public:
-  HWY_INLINE Generator(const Key& key, const Quad& base) {
+  HWY_INLINE Generator(const Key& key, const Quad& base, WithoutStarts /*tag*/) {
     base_ =
         only<0>(base[0]) + only<1>(base[1]) + only<2>(base[2]) + only<3>(base[3]) + hn::Load(kWord, kSteps);
 #pragma GCC unroll 6
     for (std::size_t round = 0; round <= kRounds; ++round)
       keys_[round] = hn::LoadDup128(kWord, key.round_key(round).data());
+  }
+  HWY_INLINE Generator(const Key& key, const Quad& base) : Generator(key, base, WithoutStarts{}) {
 #pragma GCC unroll 16
     for (std::uint32_t vector = 0; vector < kLongestStart / kWidth; ++vector) {
       starts_[vector] = (base_ + only<0>(vector * kWidth / 4)) ^ keys_[0];
@@ -190,7 +195,7 @@ class Generator {
 
 class Generator {
  public:
-  Generator(const Key& key, const Quad& base) : key_(key), base_(base) {}
+  Generator(const Key& key, const Quad& base, WithoutStarts /*tag*/ = {}) : key_(key), base_(base) {}
 
   void fill(std::uint32_t first, std::uint32_t sequence, std::uint32_t* words, std::size_t count) const {
     for (std::size_t done = 0; done < count; done += 4) {

@@ -16,7 +16,8 @@ HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
 HWY_NOINLINE void fill(const Key& key, const Quad& counter, std::uint32_t* words, std::size_t count) {
-  if (count > 0) Generator(key, counter).fill(0, 0, words, count);  // which writes at least a vector
+  if (count > 0)
+    Generator(key, counter, WithoutStarts{}).fill(0, 0, words, count);  // which writes at least a vector
 }
 
 inline Quad counter_of(std::uint32_t index, std::uint32_t draw, Step step) {
@@ -81,7 +82,7 @@ HWY_NOINLINE std::uint32_t* count_coarsely(const PoissonTable::Coarse& table, co
   const auto lows = hn::LoadDup128(bytes, low.data());
   const auto highs = hn::LoadDup128(bytes, high.data());
   const auto low_bits = hn::Set(halves, PoissonTable::kUndecided);
-  Generator generator(key, counter);
+  Generator generator(key, counter, WithoutStarts{});
   generator.unswitched([&]() MYELIN_INLINE {
     for (std::uint32_t at = 0; at < counts.size();) {
       Words words[kAbreast];
