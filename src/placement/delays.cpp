@@ -9,8 +9,10 @@ namespace {
 
 // With this much of its tail, a surveyed round trip is the mean of a run's. See journal/uneven-brains.md.
 constexpr double kTailWeight = 0.25;
-// Time is lost in stalls of a few ms, and a frame that meets one waits for the rest of it.
-constexpr double kStallMs = 1.5;
+
+// Time is lost in stalls of a few ms, and a frame that meets one waits for the rest of it. Past a tenth,
+// frames queue too. That is fitted to shared machines: see journal/planning-for-bad-weather.md.
+double stall_ms(double lost) { return std::max(1.5 * lost, 15 * lost * lost); }
 
 }  // namespace
 
@@ -55,7 +57,7 @@ std::vector<double> extra_delays(const std::vector<NodeSpec>& nodes) {
     const double round_trip = own.round_trip_ms + kTailWeight * (own.tail_ms - own.round_trip_ms);
     // A round trip has four ends, and only one end of a hop wakes.
     extra.push_back((round_trip - usual.round_trip_ms) / 4 + (own.wake_ms - usual.wake_ms) / 2 +
-                    kStallMs * (own.lost_before - usual.lost_before));
+                    stall_ms(own.lost_before) - stall_ms(usual.lost_before));
   }
   return extra;
 }

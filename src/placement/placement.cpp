@@ -12,6 +12,7 @@
 #include "base/members.h"
 #include "model/wording.h"
 #include "placement/delays.h"
+#include "placement/exposure.h"
 #include "placement/first_fit.h"
 #include "placement/memory.h"
 #include "placement/pace.h"
@@ -50,6 +51,8 @@ constexpr double kWorthWaiting = 7;  // messages a tick at a node, or 0.3 ms of 
 constexpr double kDenseMessages = 12;
 constexpr double kOneSidedMessages = 14;  // `tight` has up to 13, and was slower with sides
 constexpr double kSlowestRelayedMs = 2;   // one way: two such hops fit in kRelayedReach
+// The share of the pace that is given to be rid of a short loop's whole risk.
+constexpr double kPaceForARisk = 0.5;
 constexpr std::size_t kFewestPairsForSpare = 5;
 constexpr std::size_t kMostFullerDrafts = 5;
 constexpr std::size_t kQuicklyPlaced = 16;  // modules
@@ -122,8 +125,8 @@ Problem with_routes(Problem problem, const std::vector<Pair>& homes) {
 }
 
 // With the routes and the timetable that suit those homes. More departures shorten the wait for one, but
-// queue behind each other and take cores. So they must gain a larger share of the pace than they add to
-// those.
+// queue behind each other and take cores. So they must gain a larger share of the pace, and of the
+// risk of cut loops, than they add to those.
 Problem with_best_timetable(Problem problem, const std::vector<Pair>& homes) {
   problem.options = with_routes(problem, homes).options;
   if (problem.options.relayed || problem.options.one_sided) return problem;
@@ -143,7 +146,7 @@ Problem with_best_timetable(Problem problem, const std::vector<Pair>& homes) {
     double cores = 0;
     for (const NodeId node : holders)
       cores += kNodeCores + arrangement.work(node) + 2 * kMessageCores * arrangement.sent_per_tick(node);
-    return pace_of(problem, homes) * cores;
+    return pace_of(problem, homes) * cores * (1 + kPaceForARisk * worst_risk(problem, homes));
   };
   const std::array prices = {price(1), price(2), price(3)};
   problem.options.departures = 1 + (std::ranges::min_element(prices) - prices.begin());

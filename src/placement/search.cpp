@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "placement/delays.h"
+#include "placement/exposure.h"
 #include "placement/pace.h"
 
 namespace myelin {
@@ -14,6 +15,14 @@ constexpr std::size_t kStepsPerModule = 400;
 constexpr std::size_t kMostLinkVisits = 1'600'000;
 // A step may raise the cost by this much at first, and by nothing at the end.
 constexpr double kFirstTolerance = 2;
+// The first cut of the tightest loop between usual shared machines costs as much as filling a node to 90%.
+// With more, nodes got too full: see journal/planning-for-bad-weather.md. On a quick network it costs less.
+constexpr double kCutPrice = 200;
+constexpr double kMostRiskPrice = 2000;
+// Where this many are cut anyway, the next costs a quarter of that.
+constexpr double kManyCuts = 8;
+constexpr double kCutTolerated = 0.15;  // by the first steps, beside kFirstTolerance
+constexpr std::size_t kStepsToMoveAGroup = 4;
 // Delays are priced afresh this often. A loop that has been eased looks harmless to the newest prices, so
 // they make up only a small part.
 constexpr std::size_t kPricings = 48;
@@ -50,6 +59,7 @@ class Search {
         problem_(arrangement.problem()),
         freedom_(freedom),
         timing_(arrangement, arrangement.problem().options.one_way_ms),
+        exposure_(arrangement),
         share_(pace_of(timing_).share),
         nodes_differ_(usual_conditions(problem_.nodes).has_value()),
         steps_to_exchange_(std::max(
@@ -62,14 +72,17 @@ class Search {
     const double cost_before = cost_at(share_);
     const std::size_t links_per_module = 1 + 2 * problem_.wiring.links.size() / modules();
     const std::size_t steps = std::min(kStepsPerModule * modules(), kMostLinkVisits / links_per_module);
+    // A large model has too few steps to make good what that undoes.
+    const double first_tolerance =
+        kFirstTolerance + (steps == kStepsPerModule * modules() ? kCutTolerated * cut_price_ : 0);
     for (std::size_t left = steps; left > 0; --left) {
       if ((steps - left) % (steps / kPricings + 1) == 0) price_delays();
-      const double most = arrangement_.cost() + tolerance(kFirstTolerance, left, steps);
-      step([&] { return arrangement_.cost() <= most; });
+      const double most = cost() + tolerance(first_tolerance, left, steps);
+      step([&] { return cost() <= most; });
     }
     arrangement_.set_prices({});
     if (cost_at(pace_of(timing_).share) <= cost_before) return;
-    for (ModuleId module = 0; module < modules(); ++module) arrangement_.move(module, before[module]);
+    for (ModuleId module = 0; module < modules(); ++module) move(module, before[module]);
   }
 
   // Judges each step by the pace itself. It leaves alone a model so large that few steps could be tried.
@@ -97,7 +110,11 @@ class Search {
     return first * remaining * remaining;
   }
 
-  double cost_at(double share) const { return arrangement_.cost() + timing_.vertices() * pace_price(share); }
+  double cost() const {
+    const double cuts = cut_price_ > 0 ? exposure_.total() / exposure_.of_a_cut() : 0;
+    return arrangement_.cost() + cut_price_ * cuts / (1 + cuts / kManyCuts);
+  }
+  double cost_at(double share) const { return cost() + timing_.vertices() * pace_price(share); }
 
   void price_delays() {
     const Pace pace = pace_near(timing_, share_);
@@ -138,6 +155,8 @@ class Search {
   void step(const auto& acceptable) {
     const ModuleId module = below(modules());
     if (nodes_differ_ && below(steps_to_exchange_) == 0) return exchange_nodes(homes(module)[0], acceptable);
+    if (cut_price_ > 0 && below(kStepsToMoveAGroup) == 0)
+      return exchange_groups(module, counterpart(module), acceptable);
     const ModuleId other = counterpart(module);
     Move mine{module, homes(module)};
     Move theirs{other, homes(other)};
@@ -174,6 +193,22 @@ class Search {
     attempt(std::move(moves), acceptable);
   }
 
+  // One by one, the modules of a tight loop would have to cut it on the way.
+  void exchange_groups(ModuleId module, ModuleId other, const auto& acceptable) {
+    if (homes(module) == homes(other)) return;
+    std::vector<Move> moves;
+    for (const ModuleId mine : exposure_.group_of(module)) moves.push_back({mine, homes(other)});
+    const std::vector<ModuleId>& there = arrangement_.residents(homes(other)[0]);
+    const std::size_t wanted = 2 * moves.size() - below(2);  // as many come back, or one fewer
+    const std::size_t first = below(there.size());
+    for (std::size_t tried = 0; tried < there.size() && moves.size() < wanted; ++tried) {
+      const ModuleId next = there[(first + tried) % there.size()];
+      if (homes(next) != homes(other) || std::ranges::count(moves, next, &Move::module) > 0) continue;
+      for (const ModuleId theirs : exposure_.group_of(next)) moves.push_back({theirs, homes(module)});
+    }
+    attempt(std::move(moves), acceptable);
+  }
+
   bool allowed(const Move& move) const {
     const Pair pins = freedom_.pins[move.module];
     const auto keeps_pin = [&](unsigned copy) {
@@ -190,12 +225,18 @@ class Search {
   }
 
   // Turns `move` into its own reverse.
-  void apply(Move& move) { arrangement_.move(move.module, std::exchange(move.to, homes(move.module))); }
+  void apply(Move& change) { move(change.module, std::exchange(change.to, homes(change.module))); }
+  void move(ModuleId module, Pair to) {
+    arrangement_.move(module, to);
+    exposure_.see_move(module);
+  }
 
   Arrangement& arrangement_;
   const Problem& problem_;
   const Freedom& freedom_;
   Timing timing_;
+  Exposure exposure_;
+  double cut_price_ = std::min(kCutPrice, kMostRiskPrice* exposure_.of_a_cut());
   DelayPrices prices_;
   double share_;
   bool nodes_differ_;

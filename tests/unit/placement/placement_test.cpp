@@ -559,6 +559,32 @@ TEST(Placement, PutsALoopThatMustBeCutOnTheBestNodes) {
   for (const ModuleId module : {2, 5}) EXPECT_LT(nodes[plan.homes[module][0]].conditions.round_trip_ms, 1.6);
 }
 
+// Fourteen areas each have a loop of reach 6 with one of six nuclei, so two groups have four modules.
+TEST(Placement, CutsNoMoreTightLoopsThanTheLoadsAskFor) {
+  for (unsigned seed = 0; seed < 4; ++seed) {
+    Model model = equal_modules(40);
+    for (ModuleId area = 0; area < 14; ++area) {
+      connect(model, 6 + area, area % 6, 3);
+      connect(model, area % 6, 6 + area, 3);
+    }
+    std::mt19937 random(seed);
+    for (int link = 0; link < 570; ++link) {
+      const ModuleId source = random() % 40;
+      const ModuleId target = random() % 40;
+      connect(model, source, target, 4 + random() % 18);
+    }
+    const std::vector<NodeSpec> nodes = uneven_nodes(36, 3);
+    for (const auto& [cores, fewest] : {std::pair(1.0F, 0), {1.65F, 2}}) {
+      const Costs costs{.phases = {{}}, .modules = std::vector(40, ModuleCost{cores, {cores}})};
+      const Plan plan =
+          plan_placement(model, Wiring(model), costs, nodes, 2, {.one_way_ms = 1, .headroom = true});
+      int cut = 0;
+      for (ModuleId area = 0; area < 14; ++area) cut += plan.homes[6 + area] != plan.homes[area % 6] ? 1 : 0;
+      EXPECT_EQ(cut, fewest) << "seed " << seed << ", cores " << cores;
+    }
+  }
+}
+
 TEST(Placement, ComputesOnNoMoreNodesThanAllowedAndOnTheBest) {
   const std::vector<NodeSpec> nodes = uneven_nodes(12, 12);
   for (const unsigned copies : {1, 2}) {
