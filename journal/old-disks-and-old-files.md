@@ -108,9 +108,30 @@ Such an outage costs those 3 s and the founding's wait for that node, about 7 s 
 - `awaits_twin` waits for nobody if a block has no time, as after a resume. It gives up after 96 ms anyway, and one computing copy may save, so no promise rests on it. The twin is compared later, and a difference fails the run.
 - The mending of a newest checkpoint's pages, and the listing of a hung archive's parent, have no flaw that I found.
 
+## Signatures, in place of the last 16 notes
+
+The notes had a horizon: after 17 events in the real run, a stopped backup passed for sound. The 64 clocks had one too, which nobody had met: a backup that was resumed 100 times replaced the real log.
+
+| Option | Verdict |
+|---|---|
+| Keep every note | No. Both copies can log the same notes at the same entries, as after a power cut at the backup's moment, and then differ in an entry that is no note |
+| A hash chained over all entries | No. The longer log would need its value at any entry |
+| Raft's term for every entry | Exact, but it changes the log's file, its catch-up and every copy of it, and grows with each election |
+| A process signs its first proposal | Chosen. All of a copy's processes are new, so its first own entry is one that the run lacks |
+
+The list grows by at most one for each resume and each start of a member, about 14 bytes. A run whose first leader stays has no signature, since a clock serves as one. It is in every status of a member, so 10,000 resumes would make those 140 kB.
+
+**Backups that 0.3.0 resumed.** Its chunks do have every clock, but reading them takes as long as the whole log, at each start and each status. The rule instead asks who is alone: a member whose knowledge begins at an old snapshot, past the end of both others and under another clock.
+A resume takes all three members, so either it is from a copy or two disks are old, and refusing is right in both. Readers had a narrower form of this, and elections had none, so on a cluster the copy's log won.
+Left: beside a member that is given up there are only two logs, and nothing tells that from one old disk.
+
+## No file gives a member up
+
+The order of arrivals is gone, and the rule is as it should have been: a member of a run without a leader is awaited until `--without` or a recorded retirement. That was not done before since tests of 0.3.0 replace such a member by editing the file.
+Four of them, and 6 of the gate's 226 seeds of commands, now take the step that the changelog names. Two further holes closed with it: a node forgot whom it missed once a command had taken it out of the run, and it missed nobody until it had read its log.
+
 ## Next
 
 1. Sweep on from seed 51,000,861.
-2. Members could tell each other the order of arrivals, which would close the case of two new disks.
-3. Give the 3 s before a log is set aside a test that fails without them.
-4. A short input log (`core/short_input_log_*`) and a start that is cut off (`views/cut_off_command_*`) are still tested only by scripts that race.
+2. Give the 3 s before a log is set aside a test that fails without them.
+3. A short input log (`core/short_input_log_*`) and a start that is cut off (`views/cut_off_command_*`) are still tested only by scripts that race.
