@@ -94,7 +94,8 @@ def main() -> None:
     print(
         f"{refused} of {sent} samples refused, {elections - 1} elections, "
         f"{report['overrun_ticks']} late ticks in {report['wall_s']:.2f} s, "
-        f"{stored / 1e6:.1f} MB stored, {report['cpu_s'] / report['wall_s']:.2f} cores"
+        f"{stored / 1e6:.1f} MB stored, {report['cpu_s'] / report['wall_s']:.2f} cores, "
+        f"at most {report['largest_node']['peak_mb']:.0f} MB in a node"
     )
 
 

@@ -108,9 +108,15 @@ void LogFile::extend(Files& files, const LogRecord& change) const {
 }
 
 void LogFile::frame(Bytes& file, const LogRecord& record) const {
-  Bytes marked = marker_;
-  append(marked, encode(record));
-  append_record(file, marked, salt_);
+  // In place, since a snapshot may have tens of megabytes.
+  const std::size_t start = file.size() + kRecordHeaderBytes;
+  file.reserve(start + marker_.size() + encoded_size(record));
+  file.resize(start);
+  append(file, marker_);
+  append_encoded(file, record);
+  Bytes header;
+  append_record_header(header, ByteView(file).subspan(start), salt_);
+  std::ranges::copy(header, &file[start - kRecordHeaderBytes]);
 }
 
 }  // namespace myelin::consensus

@@ -7,7 +7,6 @@
 namespace myelin::consensus {
 namespace {
 
-constexpr std::size_t kBulkyBytes = std::size_t{256} * 1024;
 // Entries kept behind a snapshot, so that a member that is only just behind does not need it.
 constexpr LogIndex kOverlap = 64;
 // And for one that is catching up.
@@ -82,12 +81,12 @@ bool LogState::vote() {
   return true;
 }
 
-void LogState::compact(LogIndex next, Bytes snapshot, LogIndex needed) {
+void LogState::compact(LogIndex next, Bytes snapshot, LogIndex needed, std::size_t most_bytes) {
   snapshot_next_ = next;
   snapshot_ = std::make_shared<const Bytes>(std::move(snapshot));
   std::size_t bytes = 0;
   for (LogIndex index = std::max(needed, first_); index < next; ++index) bytes += at(index).size();
-  const bool keeps = needed >= first_ && bytes <= kMostKeptBytes;
+  const bool keeps = needed >= first_ && bytes <= std::min(most_bytes, kMostKeptBytes);
   for (; first_ < std::min(next - kOverlap, keeps ? needed : next); ++first_) entries_.pop_front();
 }
 

@@ -32,13 +32,17 @@ inline constexpr const char* kCommitsAreLost =
     "the members of the input log have lost entries that were committed, so more than one disk has been lost "
     "or restored from a backup; this node stops rather than go on with another history of the run";
 
+// So much in one message would hold up the others.
+inline constexpr std::size_t kBulkyBytes = std::size_t{256} * 1024;
+
 // A copy shares the entries and the snapshot.
 class LogState : public Marks {
  public:
   LogIndex first() const { return first_; }
   LogIndex end() const { return first_ + std::ssize(entries_); }
   Position position() const { return {accepted, end()}; }
-  const Bytes& at(LogIndex index) const { return *entries_.at(index - first_); }
+  const Bytes& at(LogIndex index) const { return *shared(index); }
+  const std::shared_ptr<const Bytes>& shared(LogIndex index) const { return entries_.at(index - first_); }
   LogIndex snapshot_next() const { return snapshot_next_; }
   const std::shared_ptr<const Bytes>& snapshot() const { return snapshot_; }
   const std::vector<NodeId>& successors() const { return successors_; }
@@ -64,7 +68,7 @@ class LogState : public Marks {
   // Votes for the whole log. False if it already had.
   bool vote();
   // Keeps the entries from `needed` on in memory, unless they are too many.
-  void compact(LogIndex next, Bytes snapshot, LogIndex needed = INT64_MAX);
+  void compact(LogIndex next, Bytes snapshot, LogIndex needed = INT64_MAX, std::size_t most_bytes = SIZE_MAX);
 
   // The first entry that changed since the last call.
   LogIndex take_changed();

@@ -133,11 +133,12 @@ Nanos Member::poll() {
   now_ = host_.now();
   Nanos next = kNever;
   if (takes_part()) {
+    next = take_waiting();
     count_votes();
     if (is_member()) {
       allow_for_own_stall();
       const bool led = reign_.has_value();
-      next = poll_election();
+      next = std::min(next, poll_election());
       if (!led && reign_) {
         // A new leader's first proposals should share the sync of its ballot, and not wait for it.
         count_votes();
@@ -269,7 +270,7 @@ void Member::apply_committed() {
     user_.restore(applied_, *log_.snapshot());
   }
   for (rereading_ = false; applied_ < applicable() && !rereading_; ++applied_) {
-    user_.apply(applied_, log_.at(applied_));
+    user_.apply(applied_, log_.shared(applied_));
     rereading_ = applied_ + 1 < stored_commit_ && host_.now() > now_ + kRereadingTurn;
   }
 }
@@ -289,6 +290,11 @@ void Member::propose(Bytes entry) {
   }
   log_.add(std::move(entry));
   log_.vote();
+}
+
+void Member::propose_outlined(Bytes entry, Bytes outline) {
+  propose(std::move(entry));
+  reign_->outlines.add(log_, std::move(outline));
 }
 
 bool Member::replace_member(NodeId out, NodeId in) {
@@ -356,7 +362,7 @@ void Member::compact(LogIndex next, Bytes snapshot) {
   MYELIN_CHECK(next <= applied_);
   if (next <= log_.snapshot_next()) return;
   LogState before = log_;
-  log_.compact(next, std::move(snapshot), needed_by_followers());
+  log_.compact(next, std::move(snapshot), needed_by_followers(), user_.bytes_to_spare());
   discard(host_, std::move(before));
   const auto turn = std::ranges::find(members(), options_.self) - members().begin();
   disk_.rewrite_by(host_.now() + turn * kRewriteStagger);

@@ -6,6 +6,7 @@
 
 #include "consensus/catch_up.h"
 #include "consensus/log_writer.h"
+#include "consensus/outlines.h"
 #include "consensus/round_trip.h"
 
 namespace myelin::consensus {
@@ -19,6 +20,7 @@ class Member final : public ReplicatedLog {
 
   std::uint64_t leadership() const override;
   void propose(Bytes entry) override;
+  void propose_outlined(Bytes entry, Bytes outline) override;
   bool replace_member(NodeId out, NodeId in) override;
   bool reinstate_member() override;
   void hand_over(NodeId to) override;
@@ -78,6 +80,7 @@ class Member final : public ReplicatedLog {
     NodeId node = kNoNode;
     Incarnation admitted = 0;
     LogIndex next = 0;  // everything before it has been sent
+    LogIndex unsent = 0;  // from here on, not even once
     LogIndex told = 0;  // the sum of the commit and vote marks last sent
     std::optional<Hold> told_hold;
     Nanos sent_at = 0;
@@ -93,6 +96,7 @@ class Member final : public ReplicatedLog {
     std::uint64_t number = 0;  // outlasts a change of ballot that loses nothing
     LogIndex inherited = 0;
     std::vector<Follower> followers;
+    Outlines outlines{};
     Nanos poll_at = kNever;
     Nanos judged_at = 0;
     LogIndex polled_end = 0;
@@ -158,6 +162,8 @@ class Member final : public ReplicatedLog {
   // replication.cpp
   void handle(NodeId from, Append& append);
   void handle(NodeId from, Status& status);
+  void take(Arrival arrival);
+  Nanos take_waiting();
   void accept_log(bool admitted);
   bool resume_catch_up(Follower& follower, const Status& status, bool overdue);
   bool answers(const Follower& follower) const;
@@ -208,6 +214,7 @@ class Member final : public ReplicatedLog {
   Nanos may_hand_over_at_ = INT64_MIN;
 
   CatchUpReceiver catch_up_;
+  WaitingAppends waiting_;
   Position reported_vote_;
   Nanos reported_at_ = 0;
   Nanos greet_at_ = 0;

@@ -27,6 +27,10 @@ Message decode_message(ByteView bytes, NodeId nodes) {
         if constexpr (requires { body.piece; }) {
           if (body.piece)
             check_suffix({.from = body.piece->from, .successors = body.piece->successors}, nodes);
+          for (const Outline& outline : body.outlines) {
+            MYELIN_WELL_FORMED(!body.piece && body.suffix && outline.index >= body.suffix->from &&
+                               outline.index < body.suffix->end());
+          }
         }
       },
       message.body);

@@ -105,6 +105,14 @@ struct Hold {
   MYELIN_FIELDS(awaited, synced)
 };
 
+// Stands for an entry, which is empty in the suffix. See outlines.h.
+struct Outline {
+  LogIndex index = 0;
+  Digest digest = 0;  // of the entry
+  Bytes bytes;
+  MYELIN_FIELDS(index, digest, bytes)
+};
+
 struct Append {
   Ballot ballot;
   std::optional<Suffix> suffix;  // none while a catch-up is on its way
@@ -112,7 +120,8 @@ struct Append {
   Nanos patience = 0;
   std::optional<SuffixPart> piece;
   std::optional<Hold> hold;
-  MYELIN_FIELDS(ballot, suffix, admitted, patience, piece, hold)
+  std::vector<Outline> outlines{};
+  MYELIN_FIELDS(ballot, suffix, admitted, patience, piece, hold, outlines)
   static constexpr std::size_t kFixedFields = 5;
 };
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <optional>
 #include <string>
 
 #include "platform/host.h"
@@ -22,7 +23,7 @@ class LogUser {
  public:
   virtual ~LogUser() = default;
   // Committed entries, in order and without gaps. The log's own entries come as empty ones.
-  virtual void apply(LogIndex index, ByteView entry) = 0;
+  virtual void apply(LogIndex index, const std::shared_ptr<const Bytes>& entry) = 0;
   // Replaces the state with one that was given to compact(), here or on another member.
   virtual void restore(LogIndex next, ByteView snapshot) = 0;
   // For ReplicatedLog::receive on that node.
@@ -30,6 +31,12 @@ class LogUser {
   // The log takes committed entries for common ones. The rest tell those of a copy that has gone its own way.
   virtual Bytes history() const { return {}; }
   virtual bool shares(ByteView /*history*/) const { return true; }
+  // The entry that a leader has proposed with this outline, if this member has the rest yet. The log checks it.
+  virtual std::optional<Bytes> fill_in(ByteView /*outline*/) { return std::nullopt; }
+  // It has no memory for more entries until its disk has done some work. It then falls behind the others.
+  virtual bool is_full() { return false; }
+  // The most that a leader may keep of compacted entries, for a member that is catching up.
+  virtual std::size_t bytes_to_spare() { return SIZE_MAX; }
   // Of all three members' histories, the one that cannot show that it went on from the other two.
   virtual std::optional<std::size_t> stray(std::span<const Bytes> /*histories*/) const {
     return std::nullopt;
@@ -68,6 +75,8 @@ class ReplicatedLog {
   // long as the number stays the same, proposals are applied in order with none lost and no others between.
   virtual std::uint64_t leadership() const = 0;
   virtual void propose(Bytes entry) = 0;  // only with leadership(); not empty
+  // Followers are sent the outline in its place, and the entry only if they cannot fill that in.
+  virtual void propose_outlined(Bytes entry, Bytes /*outline*/) { propose(std::move(entry)); }
   // Only with leadership(), which it ends, or with held_back(). `in` is admitted once it has caught up. Does
   // nothing and returns false unless `out` is a member, `in` is not, and both members that stay are voting.
   virtual bool replace_member(NodeId out, NodeId in) = 0;

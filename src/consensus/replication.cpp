@@ -11,6 +11,7 @@ namespace {
 constexpr Nanos kMarkWait = kTickLength * 6 / 5;
 constexpr Nanos kMarkOverdue = kMarkWait + kTickLength / 5;
 constexpr Nanos kCatchUpWait = 250 * kMillisecond;
+constexpr Nanos kLongestWaitForClient = 20 * kMillisecond;
 constexpr Nanos kBacklogWait = kMillisecond;
 // If every member is slow, handing over does not help.
 constexpr Nanos kHandOverGap = 5 * kSecond;
@@ -48,11 +49,43 @@ void Member::handle(NodeId from, Append& append) {
   report_owed_ = true;
 
   const Sender& sender = contacts_[from].last;
+  if (user_.is_full()) {
+    // It tells of no gap, so the leader sends nothing twice until there is room.
+    waiting_.clear();
+    return take({{.ballot = append.ballot, .admitted = append.admitted}, sender.commit});
+  }
   if (append.piece) append.suffix = catch_up_.add(append.ballot, std::move(*append.piece), sender.sent_at);
-  if (append.suffix && !log_.adopt(append.ballot, std::move(*append.suffix))) gap_ = sender.sent_at;
+  take_waiting();
+  const bool waits = !append.outlines.empty() ||
+                     (!waiting_.empty() && append.suffix && append.suffix->from > log_.end() && !append.piece);
+  Arrival arrival{std::move(append), sender.commit, sender.sent_at, now_};
+  if (!waits) return take(std::move(arrival));
+  // The marks need not wait.
+  take({{.ballot = arrival.append.ballot, .admitted = arrival.append.admitted}, arrival.commit});
+  waiting_.add(std::move(arrival));
+}
+
+// Of the promised ballot, and whole.
+void Member::take(Arrival arrival) {
+  Append& append = arrival.append;
+  if (append.suffix && !log_.adopt(append.ballot, std::move(*append.suffix))) gap_ = arrival.sent_at;
   if (log_.accepted != append.ballot) return;
-  log_.commit = std::max(log_.commit, std::min(sender.commit, log_.end()));
+  log_.commit = std::max(log_.commit, std::min(arrival.commit, log_.end()));
   accept_log(append.admitted == incarnation_);
+}
+
+// A client's copy may come a little after the leader's outline. If it does not, the gap gets the whole entry.
+Nanos Member::take_waiting() {
+  if (waiting_.empty()) return kNever;
+  const Ballot ballot = waiting_.first().append.ballot;
+  if (ballot != promised_ || ballot.epoch != log_.epoch.number || leader_ != ballot.node) waiting_.clear();
+  while (std::optional<Arrival> whole = waiting_.take_whole(user_)) take(std::move(*whole));
+  if (waiting_.empty()) return kNever;
+  const Nanos until = waiting_.first().arrived_at + std::min(leaders_patience_ / 2, kLongestWaitForClient);
+  if (now_ < until) return until;
+  gap_ = waiting_.last().sent_at;
+  waiting_.clear();
+  return kNever;
 }
 
 // The log is now that of the promised ballot's leader.
@@ -239,9 +272,8 @@ Nanos Member::feed(Follower& follower) {
 
   Append append{.ballot = log_.accepted, .admitted = follower.admitted, .patience = patience_, .hold = hold_};
   if (!follower.catching_up_until) {
-    if (!log_.is_bulky(follower.next)) {
-      append.suffix = log_.suffix(follower.next);
-      follower.next = log_.end();
+    if (reign_->outlines.put_suffix(append, log_, follower.next, follower.unsent)) {
+      follower.unsent = follower.next = log_.end();
     } else if (campaign_) {
       // The ballot is about to be replaced.
       follower.catching_up_until = follower.heartbeat_at;
@@ -266,7 +298,7 @@ Nanos Member::send_piece(Follower& follower) {
   SuffixPart piece = follower.catch_up->next(log_, now_);
   if (piece.last) {
     follower.sent = std::exchange(follower.catch_up, std::nullopt);
-    follower.next = log_.end();
+    follower.unsent = follower.next = log_.end();
     follower.catching_up_until = now_ + kCatchUpWait + 2 * patience_with(follower.node);
   }
   send(follower.node,

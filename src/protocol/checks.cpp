@@ -110,6 +110,7 @@ void check(const Blueprint& run, const msg::FileRequest& request) {
 
 void check(const Blueprint& run, const msg::Offers& offers) {
   MYELIN_WELL_FORMED(offers.sensor < run.model.sensors.size());
+  for (const msg::Mention& mention : offers.mentions) MYELIN_WELL_FORMED(is_tick(mention.tick));
 }
 
 void check(const Blueprint& /*run*/, const msg::Resume& resume) {

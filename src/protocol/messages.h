@@ -142,6 +142,16 @@ struct Offer {
   MYELIN_FIELDS(sample, kind, of_step, departure)
 };
 
+// Tells the offers for one tick apart. A tick may have so many interventions that 32 bits would not do.
+using Fingerprint = std::uint64_t;
+
+// From a follower, in place of a large offer.
+struct Mention {
+  Tick tick = 0;
+  Fingerprint fingerprint = 0;
+  MYELIN_FIELDS(tick, fingerprint)
+};
+
 // In lock-step, one that has no offers and asks nothing says that a step is waiting for the input log.
 struct Offers {
   std::uint32_t sensor = 0;
@@ -153,11 +163,13 @@ struct Offers {
   bool witnessed = false;      // between members: the sender had them by their deadlines
   Nanos asked = 0;             // if not 0, the sender's time: it wants to hear which of them the member holds
   NodeId unreached = kNoNode;  // a member that has not said so. If it leads, the receiver passes its own on
-  MYELIN_FIELDS(sensor, offers, replayed, clock, witnessed, asked, unreached)
-};
+  std::vector<Mention> mentions{};
+  std::vector<Tick> wanted{};  // by the leader, of those that were mentioned
+  MYELIN_FIELDS(sensor, offers, replayed, clock, witnessed, asked, unreached, mentions, wanted)
+  static constexpr std::size_t kFixedFields = 7;
 
-// Tells the offers for one tick apart. A tick may have so many interventions that 32 bits would not do.
-using Fingerprint = std::uint64_t;
+  bool has_samples() const { return !offers.empty() || !mentions.empty(); }
+};
 
 struct Answer {
   // A kNothing offer is kAccepted. One with kError never acts. One with kUnknown may have.

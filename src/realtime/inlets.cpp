@@ -96,7 +96,7 @@ void Inlets::receive(NodeId from, const msg::Frames& frames) {
   for (const Frame& frame : frames.frames) {
     if (!note_frame(from, frame)) continue;
     Track& heard = context_.heard[frame.feed];
-    frame.from > heard.to() ? keep_early(frame) : take(frame.feed, frame.from, frame.to, frame.data);
+    frame.from > heard.to() ? keep_early(frame) : take(frame.feed, frame.from, frame.to, frame.data, from);
     std::vector<Frame>& early = inlets_[frame.feed].early;
     for (; !early.empty() && early.front().from <= heard.to(); early.erase(early.begin()))
       take(frame.feed, early.front().from, early.front().to, early.front().data);
@@ -138,7 +138,7 @@ bool Inlets::note_frame(NodeId from, const Frame& frame) {
   // gets there.
   const Tick mark = context_.heard[frame.feed].to();
   const bool astray = (frame.from > mark && suppliers.size() == 1) || frame.to + kBlockTicks < mark;
-  if (astray && now_ >= supplier->asked + patience(from)) ask(frame.feed, *supplier);
+  if (astray && now_ >= supplier->asked + patience(frame.feed, from)) ask(frame.feed, *supplier);
   if (frame.from > mark) return true;
   judge(*supplier, frame);
   supplier->contact = now_;
@@ -179,12 +179,13 @@ void Inlets::keep_early(const Frame& frame) {
   early.insert(std::ranges::upper_bound(early, frame.from, {}, &Frame::from), frame);
 }
 
-void Inlets::take(FeedId id, Tick from, Tick to, ByteView data) {
+void Inlets::take(FeedId id, Tick from, Tick to, ByteView data, NodeId supplier) {
   Track& heard = context_.heard[id];
   if (to <= heard.to()) return;
   const Feed& feed = context_.run->feeds[id];
   if (feed.kind == Feed::Kind::kLink && data.empty()) return heard.pad_to(to);
   feed.decode(data, from, to, scratch_);
+  if (feed.of_samples && supplier != kNoNode) inlets_[id].sensor.note_first(supplier, scratch_);
   if (feed.kind != Feed::Kind::kLink) return heard.extend(scratch_);
   heard.extend(scratch_, [this](Track::Values spikes) { return packed(spikes, bitmap_); });
 }
@@ -195,7 +196,7 @@ Nanos Inlets::starved(FeedId feed, Nanos since) {
   Nanos wake = std::min(now_ + rested(kStarvedAskGap), hedge(feed, since));
   for (Supplier& supplier : inlet.suppliers) {
     const Nanos last = std::max(since, supplier.contact);
-    const Nanos gap = rested(std::max(std::min(2 * (last - since), kStarvedAskGap), patience(supplier.node)));
+    const Nanos gap = rested(std::max(std::min(2 * (last - since), kStarvedAskGap), patience(feed, supplier.node)));
     if (now_ >= last + gap) ask(feed, supplier);
     wake = std::min(wake, std::max(since, supplier.contact) + gap);
   }
@@ -205,6 +206,11 @@ Nanos Inlets::starved(FeedId feed, Nanos since) {
 // Widens the supply of a link that is overdue, by the pace at which the run goes. Returns when it will be.
 Nanos Inlets::hedge(FeedId feed, Nanos since) {
   Inlet& inlet = inlets_[feed];
+  if (inlet.sensor.is_wide()) {
+    if (const Nanos overdue = inlet.sensor.overdue_at(context_, view_, feed, since); now_ < overdue) return overdue;
+    if (inlet.sensor.hear_all(now_)) review_suppliers();
+    return kNever;
+  }
   const Nanos gap = view_.running() ? departure_gap() : kAskGap;
   if (has_one_side(feed)) {
     if (const Nanos overdue = since + 3 * gap / 2; now_ < overdue) return overdue;
@@ -247,7 +253,9 @@ void Inlets::doubt(NodeId node) {
 }
 
 // How long to wait for a node's answer or its next frame: frames may be two ticks apart.
-Nanos Inlets::patience(NodeId node) const {
+Nanos Inlets::patience(FeedId feed, NodeId node) const {
+  // A large sample may still be on its way, and would be sent again.
+  if (inlets_[feed].sensor.is_wide()) return kStarvedAskGap + context_.round_trips.to(node);
   return std::max(context_.round_trips.to(node), 2 * kTickLength) + kTickLength;
 }
 
@@ -263,12 +271,7 @@ void Inlets::choose_suppliers(FeedId id, std::vector<Supplier>& chosen) {
   Inlet& inlet = inlets_[id];
   chosen.clear();
   if (inlet.sated_until >= 0) return;
-  if (feed.kind == Feed::Kind::kSensor) {
-    for (const NodeId member : view_.members) {
-      if (member != context_.self) chosen.push_back({member});
-    }
-    return;
-  }
+  if (feed.kind == Feed::Kind::kSensor) return inlet.sensor.choose(context_, view_, id, now_, chosen);
   if (!inlet.open) return choice_.choose(feed, msg::Leg::kToRelay, inlet, chosen);
   if (!std::exchange(inlet.is_routed, true)) choice_.route(id, inlet);
   const Track& own = context_.source_of(feed);

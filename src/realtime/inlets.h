@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/blocks.h"
+#include "realtime/sensor_supply.h"
 #include "realtime/suppliers.h"
 
 namespace myelin {
@@ -11,8 +12,8 @@ namespace myelin {
 // everything before it is known, and whoever moves it first wins.
 //
 // A link is taken from every computing copy of its sender, so that one which is slow, stalled or gone delays
-// nothing. A copy on this node is enough by itself while it keeps up. A sensor is taken from all members of
-// the input log. In a dense connectome a link may come through relays, or from one side only: see Supply.
+// nothing. A copy on this node is enough by itself while it keeps up. For sensors, see
+// SensorSupply. In a dense connectome a link may come through relays, or from one side only: see Supply.
 // The links that this node relays are received here too.
 //
 // A link whose sender is far ahead is not listened to for a while. The sender keeps what is not saved.
@@ -46,6 +47,7 @@ class Inlets {
     bool own_is_stuck = false;  // the sender's copy on this node
     Tick sated_until = -1;      // it has no suppliers before its track begins there
     std::vector<Frame> early;   // that have overtaken others, by their first tick
+    SensorSupply sensor;
   };
 
   void listen(FeedId feed);
@@ -56,12 +58,12 @@ class Inlets {
   void watch_short_links();
   void doubt(NodeId node);
   bool note_frame(NodeId from, const Frame& frame);
-  void take(FeedId id, Tick from, Tick to, ByteView data);
+  void take(FeedId id, Tick from, Tick to, ByteView data, NodeId supplier = kNoNode);
   void check_hoard(FeedId id);
   bool has_one_side(FeedId feed) const;
   void judge(Supplier& supplier, const Frame& frame);
   void keep_early(const Frame& frame);
-  Nanos patience(NodeId node) const;
+  Nanos patience(FeedId feed, NodeId node) const;
   Nanos rested(Nanos gap) const;
   void ask(FeedId feed, Supplier& supplier);
   void sweep();

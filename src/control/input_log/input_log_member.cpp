@@ -5,6 +5,7 @@
 
 #include "control/founding/describe_replica.h"
 #include "control/founding/rivals.h"
+#include "control/input_log/padding.h"
 #include "control/notes.h"
 #include "platform/discard.h"
 #include "store/layout.h"
@@ -39,20 +40,23 @@ InputLogMember::InputLogMember(RunContext& context, bool founding,
                                 .names = names_of(context.run->nodes),
                                 .synced_as_voter = std::move(synced_as_voter)})) {}
 
-void InputLogMember::apply(LogIndex index, ByteView bytes) {
+void InputLogMember::apply(LogIndex index, const std::shared_ptr<const Bytes>& bytes) {
   MYELIN_CHECK(index == ledger_.progress().entries);
-  const Entry entry = decode_entry(bytes);
+  const Entry entry = decode_entry(*bytes);
   ledger_.apply(entry);
   search_.see(entry);
-  recent_.push_back(std::make_shared<Bytes>(bytes.begin(), bytes.end()));
-  bytes_since_snapshot_ += bytes.size();
+  recent_.push_back(bytes);
+  recent_bytes_ += bytes->size();
+  bytes_since_snapshot_ += bytes->size();
   if ((index + 1) % kChunkPositions == 0) end_chunk();
   context_.update_now();
   context_.wake_at(context_.now);
   if (context_.run->options.lockstep && std::holds_alternative<entry::Seal>(entry))
     stepping_until_ = context_.now + kRobotIdleAfter;
   context_.adopt(ledger_.progress(), &ledger_.placement());
-  if (seat_) seat_->coordinator.applied(entry);
+  if (!seat_) return;
+  if (const auto* seal = std::get_if<entry::Seal>(&entry)) seat_->budget.note(*seal);
+  seat_->coordinator.applied(entry);
 }
 
 // Hundreds of sensors fill a chunk in a few ticks, and a snapshot has the recent past of them all.
@@ -80,6 +84,7 @@ void InputLogMember::restore(LogIndex next, ByteView snapshot) {
   MYELIN_WELL_FORMED(next == ledger_.progress().entries && next % kChunkPositions == 0);
   recent_from_ = restored_at_ = next;
   recent_.clear();
+  recent_bytes_ = 0;
   snapshots_.clear();
   search_.clear();  // it has not seen the entries that the snapshot stands for
   chunk_store_.restart_at(next);
@@ -114,6 +119,19 @@ Bytes InputLogMember::signature(std::uint64_t process, ByteView proposal) const 
   if (has_signed || std::holds_alternative<entry::Prepare>(decode_entry(proposal))) return {};
   return encode_entry(entry::Signature{process});
 }
+
+std::optional<Bytes> InputLogMember::fill_in(ByteView outline) {
+  return seat_ ? seat_->sealers.fill_in(outline) : std::nullopt;
+}
+
+// Only while a whole chunk waits for the disk, since the open one needs more entries before it can go.
+bool InputLogMember::is_full() {
+  constexpr std::size_t kUsualChunkBytes = kChunkPositions * kSealBytesForEachPosition;
+  return seat_ && !snapshots_.empty() &&
+         recent_bytes_ > context_.host.small_bytes(kUsualChunkBytes) + seat_->budget.share();
+}
+
+std::size_t InputLogMember::bytes_to_spare() { return seat_ ? 3 * seat_->budget.share() : SIZE_MAX; }
 
 void InputLogMember::receive(NodeId from, msg::Reports& reports) {
   if (!seat_) return;
@@ -199,6 +217,16 @@ void InputLogMember::follow_membership() {
   had_seat_ = true;
 }
 
+void InputLogMember::poll_sealers() {
+  ledger_.keep_within(seat_->budget.share());
+  if (is_full() && log_->leadership() != 0) {
+    for (const NodeId member : std::vector(log_->members())) log_->hand_over(member);
+    if (log_->leadership() != 0) return;
+  }
+  // Only a paced run cannot wait.
+  if (context_.run->options.paced || !log_->outruns_a_member()) seat_->sealers.poll();
+}
+
 void InputLogMember::archive() {
   // The other two commit without this member, so it must not keep their entries for as long as its disk is
   // out. It copies the chunk from them afterwards.
@@ -209,6 +237,7 @@ void InputLogMember::archive() {
   if (chunk_store_.archived() > recent_from_ && encoded) {
     recent_from_ += kChunkPositions;
     const auto archived = recent_.begin() + kChunkPositions;
+    for (const auto& entry : std::ranges::subrange(recent_.begin(), archived)) recent_bytes_ -= entry->size();
     discard(context_.host, std::vector(std::move_iterator(recent_.begin()), std::move_iterator(archived)));
     recent_.erase(recent_.begin(), archived);
     if (snapshots_.front()) log_->compact(recent_from_, std::move(*snapshots_.front()));
@@ -242,8 +271,7 @@ void InputLogMember::poll() {
   if (log_->leadership() != 0) context_.keep_clock();
   if (seat_) {
     seat_->coordinator.poll(seat_->sealers.proposed());
-    // Only a paced run cannot wait.
-    if (run.options.paced || !log_->outruns_a_member()) seat_->sealers.poll();
+    poll_sealers();
     rereader_.poll(recent_);
     chunk_store_.poll(context_.members);
   }

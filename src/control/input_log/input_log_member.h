@@ -55,22 +55,27 @@ class InputLogMember final : private LogUser {
  private:
   struct Seat {
     Seat(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log)
-        : coordinator(context, ledger, log), sealers(context, ledger, search, log, coordinator) {}
+        : budget(context), coordinator(context, ledger, log), sealers(context, ledger, search, log, budget, coordinator) {}
+    SampleBudget budget;
     Coordinator coordinator;
     Sealers sealers;
   };
 
-  void apply(LogIndex index, ByteView entry) override;
+  void apply(LogIndex index, const std::shared_ptr<const Bytes>& entry) override;
   void restore(LogIndex next, ByteView snapshot) override;
   void send(NodeId to, Channel channel, Bytes message) override;
   Bytes history() const override;
   bool shares(ByteView history) const override;
+  std::optional<Bytes> fill_in(ByteView outline) override;
+  bool is_full() override;
+  std::size_t bytes_to_spare() override;
   std::optional<std::size_t> stray(std::span<const Bytes> histories) const override;
   Bytes signature(std::uint64_t process, ByteView proposal) const override;
   ClockHistory own_history() const;
 
   void notice_suspend();
   void follow_membership();
+  void poll_sealers();
   void end_chunk();
   void archive();
 
@@ -82,6 +87,7 @@ class InputLogMember final : private LogUser {
   LogIndex recent_from_ = 0;
   mutable ReplicaDescriber describer_;
   SampleRereader::Entries recent_;
+  std::size_t recent_bytes_ = 0;
   std::deque<std::shared_ptr<Bytes>> snapshots_;
   ChunkStore chunk_store_;
   InputSearch search_{context_.run->model.sensors};

@@ -13,6 +13,10 @@ namespace {
 
 // Of all sensors' samples. They are in each snapshot.
 constexpr std::size_t kMostKeptValues = 1 << 24;
+// A window with more has large samples.
+constexpr std::size_t kFewValues = 1 << 16;
+// On either side of the saved mark, saving needs no more than this.
+constexpr Tick kLeastKeptTicks = 2 * kBlockTicks;
 // Of those that are over kMaxTicksBehind before the seal, and of those that are saved long since too.
 constexpr std::size_t kMostOldInterventions = 1 << 16;
 constexpr std::size_t kMostAncientInterventions = 1 << 12;
@@ -222,15 +226,27 @@ void Ledger::forget_outcomes(std::uint32_t sensor) {
   old_outcomes_[sensor].forget_before(from);
 }
 
+bool Ledger::is_squeezed(const SampleWindow& ticks) const {
+  if (ticks.count() <= kFewValues) return false;
+  std::size_t values = 0;
+  for (const SampleWindow& each : samples_) values += each.count();
+  return values * sizeof(float) > most_bytes_;
+}
+
 bool Ledger::has_room(std::uint32_t sensor) const {
   const SampleWindow& ticks = samples_[sensor];
   const Tick unsaved = ticks.to() - progress_.saved;
   const std::size_t most_values = kMostKeptValues / std::max<std::size_t>(samples_.size(), 4);
+  if (is_squeezed(ticks)) return unsaved < kLeastKeptTicks;
   return unsaved < kFeedHistory || (unsaved < kMaxUnsavedTicks && ticks.count() < most_values);
 }
 
-void Ledger::drop_saved(SampleWindow& ticks) const {
-  ticks.drop_before(std::min(progress_.saved - kFeedHistory, ticks.to()));
+// A holder that is further behind catches up from its twin. Large samples get no more slack than the longest link.
+void Ledger::drop_saved(std::uint32_t sensor) {
+  SampleWindow& ticks = samples_[sensor];
+  const Tick slack = is_squeezed(ticks) ? kLeastKeptTicks : kFeedHistory - kLongestReach;
+  const Tick history = ticks.count() > kFewValues ? setup_.model.sensors[sensor].delay + slack : kFeedHistory;
+  ticks.drop_before(std::min(progress_.saved - std::min(history, kFeedHistory), ticks.to()));
 }
 
 std::optional<LogIndex> Ledger::next_to_reread() const {
@@ -253,7 +269,7 @@ void Ledger::reread(LogIndex index, const Entry& entry) {
       setup_.model.sensors[sensor].takes_interventions()
           ? InterventionBook::feed(*seal, backlog.waiting, ticks)
           : feed_samples(setup_, *seal, ticks);
-      drop_saved(samples_[sensor]);
+      drop_saved(sensor);
       ++rereads_;
     }
     ++backlog.next;
@@ -320,7 +336,7 @@ void Ledger::take(const entry::Save& save) {
     before = usage;
     if (standings_[usage.node].incarnation == 0) standings_[usage.node].incarnation = usage.incarnation;
   }
-  for (SampleWindow& source : samples_) drop_saved(source);
+  for (std::uint32_t sensor = 0; sensor < samples_.size(); ++sensor) drop_saved(sensor);
 }
 
 void Ledger::take(const entry::Place& place) {

@@ -36,6 +36,8 @@ class Ledger {
   msg::PlacementChanges placement_since(std::int64_t version) const;
   // The sealed ticks around the saved mark. They end before the seal if the sensor has a backlog.
   const SampleWindow& samples(std::uint32_t sensor) const { return samples_[sensor]; }
+  // The windows of large samples then keep only the ticks that saving needs, while they take more than that.
+  void keep_within(std::size_t bytes) { most_bytes_ = bytes; }
   // The first tick whose outcome, or whose interventions', is still known.
   Tick oldest_known(std::uint32_t sensor) const { return old_outcomes_[sensor].from(); }
   // Of a sealed tick. For an earlier one than that, nothing if it may have a sample.
@@ -78,7 +80,8 @@ class Ledger {
 
   void note_compared(const entry::Save& save);
   bool has_room(std::uint32_t sensor) const;
-  void drop_saved(SampleWindow& ticks) const;
+  bool is_squeezed(const SampleWindow& ticks) const;
+  void drop_saved(std::uint32_t sensor);
   void note_outcomes(std::uint32_t sensor, const entry::Seal& seal);
   void forget_outcomes(std::uint32_t sensor);
   void note_overdue();
@@ -106,6 +109,7 @@ class Ledger {
   std::vector<SampleWindow> samples_;
   std::map<std::uint32_t, Backlog> backlogs_;  // by sensor
   std::int64_t rereads_ = 0;
+  std::size_t most_bytes_ = SIZE_MAX;
   std::vector<std::vector<msg::Fingerprint>> outcomes_;  // empty until a sensor has had one
   std::vector<OldOutcomes> old_outcomes_;
   std::vector<InterventionBook> interventions_;  // by sensor

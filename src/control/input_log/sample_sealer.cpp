@@ -8,6 +8,7 @@
 #include "control/input_log/offer_check.h"
 #include "control/input_log/padding.h"
 #include "model/limits.h"
+#include "protocol/large_samples.h"
 #include "protocol/step_repeat.h"
 
 namespace myelin {
@@ -16,8 +17,6 @@ namespace {
 using Kind = msg::Offer::Kind;
 using AnswerOutcome = msg::Answer::Outcome;
 
-// Each chunk ends with a snapshot of the recent samples, which a chunk should outweigh.
-constexpr std::size_t kSealBytesForEachPosition = 8192;
 constexpr Tick kUnpacedStride = 1024;
 constexpr std::size_t kMaxWaiters = 64;
 // A backlog goes through the log a little at a time, or it would drown the heartbeats and depose each leader.
@@ -28,22 +27,13 @@ constexpr std::size_t kMaxValuesUnderWay = 1 << 22;
 constexpr std::size_t kMaxValuesOverdue = 1 << 25;
 // Every member holds them, and every snapshot. All may be for one tick, which is one frame.
 constexpr std::size_t kMaxInterventionValues = 8 * limits::kSampleValues;
-constexpr std::size_t kMaxValuesForwarded = 1 << 15;  // in one message
-constexpr std::size_t kMaxWitnessBacklog = std::size_t{4} << 20;
 // A sensor that gets less has no time to wait for word from a follower either.
 constexpr Tick kMaxGrace = 3;
-// Of older ticks a follower speaks only when it is summoned.
-constexpr Tick kMaxWitnessedTicks = 64;
-// Longer than a take-over from one lost leader, who would be waited for in vain.
-constexpr Tick kOutageTicks = 24;
 // One sample in 500.
 constexpr std::size_t kTellingRefusals = 8;
 constexpr Nanos kTimeForRefusals = 4 * kSecond;
 // After the last deadline. Once the run is over, no sample gets a marker.
 constexpr Tick kWaitForLastSample = 250;
-
-// What it counts for against the limits on values.
-std::size_t weight(const msg::Offer& offer) { return std::max<std::size_t>(offer.sample.values.size(), 1); }
 
 // Among offers for an open tick the highest wins, whichever came first.
 int rank(const msg::Offer& offer) {
@@ -60,11 +50,12 @@ Tick seal_stride(const Sensor& sensor, const Plan& plan) {
 }  // namespace
 
 SampleSealer::SampleSealer(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log,
-                           std::uint32_t sensor)
+                           SampleBudget& budget, std::uint32_t sensor)
     : context_(context),
       ledger_(ledger),
       search_(search),
       log_(log),
+      budget_(budget),
       sensor_(sensor),
       spec_(context.run->model.sensors[sensor]),
       mode_(context.run->options.sensor_modes[sensor]),
@@ -92,9 +83,13 @@ Tick SampleSealer::current_tick() const {
 void SampleSealer::follow_clock() {
   const std::uint64_t before = std::exchange(clock_, ledger_.progress().clock);
   if (before == 0 || before == clock_) return;
-  for (const auto& [key, pending] : pending_) search_.drop({sensor_, key});
+  for (auto& [key, pending] : pending_) {
+    search_.drop({sensor_, key});
+    set_offer(pending, {});
+  }
   pending_.clear();
-  held_values_ = 0;
+  awaited_ = {};
+  wanted_.clear();
   overdue_.clear();
   witnessed_ = passed_ = {};
   hearing_.reset();
@@ -122,7 +117,11 @@ void SampleSealer::receive(Peer from, msg::Offers& offers) {
   for (msg::Offer& offer : offers.offers) take(from, offers, std::move(offer));
   watch_gaps();
   if (offers.asked != 0 && is_client(from)) gaps_.hear(from, offers.asked);
-  if (offers.asked != 0 && !is_client(from) && offers.clock == clock_) receive_in_hearing(from, offers);
+  if (!is_client(from) && offers.clock == clock_) {
+    if (!spec_.takes_interventions()) hear_mentions(from, offers);
+    if (from == log_.leader()) wanted_.insert(offers.wanted.begin(), offers.wanted.end());
+    if (offers.asked != 0) receive_in_hearing(from, offers);
+  }
   if (offers.unreached != kNoNode && offers.unreached == log_.leader() && log_.leader() != context_.self)
     pass_on(offers.unreached);
 }
@@ -153,12 +152,40 @@ void SampleSealer::take(Peer from, const msg::Offers& offers, msg::Offer offer) 
     if (log_.leadership() != 0) refuse(waiter, tick, fmt::format("the run ends before tick {}", tick));
     return;
   }
-  if (over || !(is_intervention(key) || has_room(offer))) return;
-  Pending& pending = hold(key, std::move(offer), offers.witnessed && !is_client(from));
+  const bool was_awaited = awaited_.arrives({tick, waiter.fingerprint});
+  if (over || !(is_intervention(key) || (has_room(offer) && fits_budget(offer)))) return;
+  Pending& pending = hold(key, std::move(offer), waiter.fingerprint, was_awaited || (offers.witnessed && !is_client(from)));
   if (pending.waiters.size() < kMaxWaiters &&
       std::ranges::find(pending.waiters, waiter) == pending.waiters.end())
     pending.waiters.push_back(waiter);
   if (offers.asked != 0) answers_[from].held.emplace_back(tick, waiter.fingerprint);
+}
+
+// Interventions have their own limit, and travel whole.
+bool SampleSealer::is_large(const msg::Offer& offer) const {
+  return myelin::is_large(context_.host, offer.sample) && !spec_.takes_interventions();
+}
+
+std::size_t SampleSealer::budgeted_bytes(const msg::Offer& offer) const {
+  return is_large(offer) ? offer.sample.values.bytes().size() : 0;
+}
+
+// Whatever else is held, there is room for the sample that the seal needs next.
+bool SampleSealer::fits_budget(const msg::Offer& offer) const {
+  constexpr Tick kDueSoon = 50;
+  const Tick tick = offer.sample.tick;
+  if (!is_large(offer) || tick == proposed() || pending_.empty() || pending_.contains({tick})) return true;
+  const bool can_wait = tick < sealed() || (paced_now() && tick > current_tick() + kDueSoon);
+  return budget_.has_room(budgeted_bytes(offer), can_wait);
+}
+
+bool SampleSealer::admits(const msg::Offer& offer) const {
+  return !is_large(offer) || budget_.admits(offer.sample.tick, budgeted_bytes(offer));
+}
+
+const PackedFloats* SampleSealer::held_values(Tick tick) const {
+  const auto held = pending_.find({tick});
+  return held == pending_.end() || held->second.offer.sample.values.empty() ? nullptr : &held->second.offer.sample.values;
 }
 
 bool SampleSealer::has_room(const msg::Offer& offer) const {
@@ -184,7 +211,7 @@ Nanos SampleSealer::arrival() const {
   return std::min(context_.now, context_.host.now() - unread);
 }
 
-SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, bool witnessed) {
+SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, msg::Fingerprint fingerprint, bool witnessed) {
   const auto [held, is_first] = pending_.try_emplace(key);
   Pending& pending = held->second;
   const Nanos arrived = arrival();
@@ -194,13 +221,13 @@ SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, bool
       pending.surplus = waiting + offer.sample.values.size() > kMaxInterventionValues;
       if (pending.surplus) offer = {{key.tick}};
     }
-    set_offer(pending, std::move(offer));
+    set_offer(pending, std::move(offer), fingerprint);
     pending.arrived = arrived;
     pending.gaps = gaps_.total();
     paced_now() ? judge(pending) : void(unjudged_ = true);
   } else if (!is_intervention(key) && ((witnessed && !pending.on_time.value_or(false)) ||
                                        (rank(offer) > rank(pending.offer) && pending.proposed_under == 0))) {
-    set_offer(pending, std::move(offer));
+    set_offer(pending, std::move(offer), fingerprint);
   } else if (arrived < pending.arrived && offer.sample.values == pending.offer.sample.values) {
     // The copy that was read first did not tell how long it had waited.
     pending.arrived = arrived;
@@ -216,9 +243,12 @@ SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, bool
   return pending;
 }
 
-void SampleSealer::set_offer(Pending& pending, msg::Offer offer) {
+void SampleSealer::set_offer(Pending& pending, msg::Offer offer, msg::Fingerprint fingerprint) {
   held_values_ -= pending.offer.sample.values.size();
   held_values_ += offer.sample.values.size();
+  budget_.release(budgeted_bytes(pending.offer));
+  budget_.hold(budgeted_bytes(offer));
+  pending.fingerprint = fingerprint;
   pending.offer = std::move(offer);
 }
 
@@ -264,6 +294,8 @@ void SampleSealer::refuse(const Waiter& waiter, Tick tick, std::string error) {
 void SampleSealer::note_refusal(const Pending& pending) {
   ++refused_in_time_;
   const NodeId leader = log_.leader();
+  // Then the leader was not slow, and another would refuse it too.
+  if (!admits(pending.offer)) return;
   if (!pending.certain || pending.offer.sample.tick + kMaxWitnessedTicks < current_tick() ||
       leader == kNoNode || leader == context_.self)
     return;
@@ -294,7 +326,7 @@ void SampleSealer::resolve() {
     if (is_late && pending.on_time.value_or(false) && pending.offer.kind == Kind::kSample)
       note_refusal(pending);
     if (pending.waiters.empty() || over) {
-      held_values_ -= pending.offer.sample.values.size();
+      set_offer(pending, {});
       search_.drop({sensor_, key});
       next = pending_.erase(next);
       continue;
@@ -303,11 +335,11 @@ void SampleSealer::resolve() {
     // The leader may never have got it, and it needs a marker.
     if (key.tick < sealed() && !pending.surplus && values < kMaxValuesForwarded &&
         !std::exchange(pending.forwarded, true))
-      values += weight(missed.offers.emplace_back(pending.offer));
+      values += tell_of(pending, missed);
     ++next;
   }
   const NodeId leader = log_.leader();
-  if (!missed.offers.empty() && leader != kNoNode && leader != context_.self)
+  if (missed.has_samples() && leader != kNoNode && leader != context_.self)
     context_.send(leader, std::move(missed));
 }
 
@@ -340,95 +372,6 @@ void SampleSealer::watch_deadlines() {
   heard_past_ = std::exchange(next_heard_past_, overdue_in(tick - silence + 1));
 }
 
-bool SampleSealer::is_due(Held::iterator next) const {
-  return next != pending_.end() && next->first.tick < witness_end();
-}
-
-// One message of what came in time, from `next` on.
-msg::Offers SampleSealer::testimony(Held::iterator& next) const {
-  msg::Offers offers{.sensor = sensor_, .clock = clock_, .witnessed = true};
-  for (std::size_t values = 0; is_due(next) && values < kMaxValuesForwarded; ++next) {
-    if (next->second.certain) values += weight(offers.offers.emplace_back(next->second.offer));
-  }
-  return offers;
-}
-
-// A leader that has every sample seals ahead of the deadlines, so this is seldom needed.
-void SampleSealer::bear_witness() {
-  const NodeId leader = log_.leader();
-  if (grace_ == 0 || overdue_.empty() || leader == kNoNode || leader == context_.self) return;
-  if (std::exchange(witnessed_to_, leader) != leader) witnessed_ = {};
-  witnessed_ = std::max({witnessed_, Key{sealed()}, Key{overdue_.back() - kMaxWitnessedTicks}});
-  auto next = pending_.lower_bound(witnessed_);
-  while (is_due(next) && context_.host.backlog(leader, Channel::kUrgent) < kMaxWitnessBacklog) {
-    if (msg::Offers offers = testimony(next); !offers.offers.empty())
-      context_.send(leader, std::move(offers));
-  }
-  witnessed_ = is_due(next) ? next->first : std::max(witnessed_, Key{witness_end()});
-}
-
-// Whether an open tick has an offer that came here too late, and may have reached another member in time.
-bool SampleSealer::lacks_a_witness() const {
-  return std::any_of(pending_.lower_bound(Key{proposed_}), pending_.end(), [&](const auto& held) {
-    const msg::Offer& offer = held.second.offer;
-    return !held.second.on_time.value_or(true) && offer.kind == Kind::kSample &&
-           (!offer.departure || offer.departure->left_us * kMicrosecond <= spec_.deadline * kTickLength);
-  });
-}
-
-void SampleSealer::hold_hearing() {
-  if (leadership_ == 0 || overdue_.empty()) return;
-  const Tick outage = std::min(overdue(), offers_end()) - proposed_;
-  if (std::exchange(interrupted_, false) && !hearing_ && outage > kOutageTicks) {
-    std::vector<NodeId> others = log_.members();
-    std::erase(others, context_.self);
-    // A take-over that was only a little slow must not take twice as long for that.
-    hearing_.emplace(std::move(others), context_.now,
-                     std::min(outage, 2 * (outage - kOutageTicks)) * kTickLength);
-  }
-  if (!hearing_ || !hearing_->goes_on(context_.now, [&] { return lacks_a_witness(); }))
-    return hearing_.reset();
-  for (const NodeId member : hearing_->summon(context_.now))
-    context_.send(member, msg::Offers{.sensor = sensor_, .clock = clock_, .asked = hearing_->id()});
-}
-
-void SampleSealer::receive_in_hearing(NodeId from, const msg::Offers& offers) {
-  if (offers.witnessed) {
-    if (hearing_ && hearing_->id() == offers.asked) hearing_->hear(from, !offers.offers.empty());
-  } else if (summons_.leader != from || summons_.hearing != offers.asked) {
-    summons_ = {from, offers.asked, Key{}};
-  }
-}
-
-// One message a tick, so as not to drown the heartbeats. An empty one is the last.
-void SampleSealer::answer_summons() {
-  if (summons_.leader != log_.leader()) return;
-  if (!summons_.next || overdue_.empty() || std::exchange(summons_.told_in, watched_) == watched_) return;
-  if (context_.host.backlog(summons_.leader, Channel::kBulk) >= kMaxWitnessBacklog) return;
-  auto next = pending_.lower_bound(std::max(*summons_.next, Key{sealed()}));
-  const auto tell = [&](msg::Offers offers) {
-    offers.asked = summons_.hearing;
-    context_.send(summons_.leader, std::move(offers), Channel::kBulk);
-  };
-  if (msg::Offers offers = testimony(next); !offers.offers.empty()) tell(std::move(offers));
-  summons_.next = is_due(next) ? std::optional(next->first) : std::nullopt;
-  if (!summons_.next) tell(testimony(next));
-}
-
-// For a client that cannot reach the leader. At its deadline a large offer would not get there in the grace.
-void SampleSealer::pass_on(NodeId leader) {
-  if (std::exchange(passed_to_, leader) != leader) passed_ = {};
-  for (auto next = pending_.lower_bound(std::max(passed_, Key{sealed()}));
-       next != pending_.end() && context_.host.backlog(leader, Channel::kBulk) < kMaxWitnessBacklog; ++next) {
-    Pending& pending = next->second;
-    passed_ = next->first;
-    if (!pending.certain || std::exchange(pending.passed_to, leader) == leader) continue;
-    context_.send(
-        leader, msg::Offers{.sensor = sensor_, .offers = {pending.offer}, .clock = clock_, .witnessed = true},
-        Channel::kBulk);
-  }
-}
-
 // The first tick from that one on that has no offer in time.
 Tick SampleSealer::past_offers(Tick tick, Tick stop) const {
   for (auto next = pending_.lower_bound({tick}); next != pending_.end() && tick < stop; ++next) {
@@ -458,7 +401,7 @@ Tick SampleSealer::sealable(std::optional<Tick> sensed) const {
     stride = stride_;
     // A tick that has its sample need not wait for its deadline.
     const Tick past_grace =
-        std::min({overdue_.front(), overdue(), grace_ == kMaxGrace ? heard_past_ : kMaxTick});
+        std::min({overdue_.front(), overdue(), awaited_.first(), grace_ == kMaxGrace ? heard_past_ : kMaxTick});
     const Tick closed = hearing_ ? proposed_ : std::max(proposed_, past_grace);
     to = past_offers(closed, current_tick() + 1);
     if (limit == progress.end && awaits_last_sample()) --limit;
@@ -494,7 +437,7 @@ void SampleSealer::add_samples(entry::Seal& seal) {
     values += weight(pending.offer);
     if (pending.proposed_under == leadership_) continue;
     const bool accepted =
-        tick >= seal.from && pending.offer.kind != Kind::kLate && pending.on_time.value_or(true);
+        tick >= seal.from && pending.offer.kind != Kind::kLate && pending.on_time.value_or(true) && admits(pending.offer);
     if (const auto repeated = stands_for(pending.offer); repeated && !(accepted && may_repeat(*repeated))) {
       // Another's sample for the tick takes its place when it comes again, and gets the marker.
       set_offer(pending, {{tick}, Kind::kNothing});
@@ -504,7 +447,7 @@ void SampleSealer::add_samples(entry::Seal& seal) {
     pending.proposed_under = leadership_;
     const PackedFloats& sample = pending.offer.sample.values;
     if (accepted && !sample.empty() && spec_.holds() && context_.run->options.lockstep)
-      last_proposed_ = fingerprint_of(sample);
+      last_proposed_ = pending.fingerprint;
     (accepted ? seal.accepted : seal.late).push_back({tick, sample});
     if (accepted || !pending.offer.departure || !paced_now()) continue;
     const SampleDeparture& departure = *pending.offer.departure;
@@ -542,8 +485,10 @@ void SampleSealer::propose(Tick to, SilentSeals* silent) {
   if (seal.to == seal.from && seal.is_silent()) return;
   proposed_ = seal.to;
   // One past the end must not come after the entry that ends the run.
-  if (silent == nullptr || !seal.is_silent() || seal.from >= ledger_.progress().end)
-    return propose_padded(log_, std::move(seal), kSealBytesForEachPosition);
+  if (silent == nullptr || !seal.is_silent() || seal.from >= ledger_.progress().end) {
+    Bytes outline = spec_.takes_interventions() ? Bytes() : outline_of(context_.host, seal);
+    return propose_padded(log_, std::move(seal), kSealBytesForEachPosition, std::move(outline));
+  }
   const auto [shared, is_first] = silent->try_emplace({seal.from, seal.to}, seal);
   if (is_first) return;
   auto& ranges = shared->second.silent;
@@ -561,11 +506,14 @@ void SampleSealer::poll(bool may_log, std::optional<Tick> sensed, SilentSeals* s
     last_proposed_.reset();
     turns_ = InterventionTurns(ledger_.interventions(sensor_).waiting());
     hearing_.reset();
+    awaited_ = {};
     interrupted_ = true;
     changed = true;
     if (leadership_ != 0 && paced_now()) judge_as_timekeeper();
   }
   watch_gaps();
+  awaited_.give_up(context_.now);
+  if (!wanted_.empty()) send_wanted();
   if (paced_now()) {
     if (std::exchange(unjudged_, false)) {
       for (auto& [key, pending] : pending_) judge(pending);

@@ -2,11 +2,14 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "consensus/replicated_log.h"
+#include "control/input_log/awaited_samples.h"
 #include "control/input_log/clock_gaps.h"
 #include "control/input_log/hearing.h"
 #include "control/input_log/intervention_turns.h"
+#include "control/input_log/sample_budget.h"
 #include "control/input_log/verdicts.h"
 
 namespace myelin {
@@ -18,11 +21,11 @@ using SilentSeals = std::map<std::pair<Tick, Tick>, entry::Seal>;
 // A member's dealings with one sensor, or with one module's interventions. Every member holds the offers that
 // it gets and answers them from the ledger; the leader also seals ticks and marks late samples. So a new
 // leader needs nothing from the old one. A sample is on time if any member had it by its deadline: followers
-// bear witness to a leader that lacks it.
+// bear witness to a leader that lacks it. What members say to each other is in witnessing.cpp.
 class SampleSealer {
  public:
   SampleSealer(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log,
-               std::uint32_t sensor);
+               SampleBudget& budget, std::uint32_t sensor);
 
   void receive(Peer from, msg::Offers& offers);
   // `may_log` is false once an entry that ends the run is under way. In lock-step a robot need not say that
@@ -30,6 +33,8 @@ class SampleSealer {
   // If there is `silent`, the caller proposes what is left there. Sensors must take their turns in order.
   void poll(bool may_log, std::optional<Tick> sensed = {}, SilentSeals* silent = nullptr);
   Tick proposed() const { return leadership_ == log_.leadership() ? proposed_ : sealed(); }
+  // Of the offer that it holds for that tick, if any.
+  const PackedFloats* held_values(Tick tick) const;
   // As in NodeUsage.
   std::uint64_t refused_in_time() const { return refused_in_time_; }
 
@@ -37,6 +42,14 @@ class SampleSealer {
   // Any other offer competes for its tick, and has only that in its key.
   using Key = InterventionKey;
   static bool is_intervention(const Key& key) { return key.fingerprint != kFingerprintOfNothing; }
+
+  static constexpr std::size_t kMaxValuesForwarded = 1 << 15;  // in one message
+  // Of older ticks a follower speaks only when it is summoned.
+  static constexpr Tick kMaxWitnessedTicks = 64;
+  // Longer than a take-over from one lost leader, who would be waited for in vain.
+  static constexpr Tick kOutageTicks = 24;
+  // What it counts for against the limits on values.
+  static std::size_t weight(const msg::Offer& offer) { return std::max<std::size_t>(offer.sample.values.size(), 1); }
 
   struct Waiter {
     Peer peer;
@@ -46,6 +59,7 @@ class SampleSealer {
   };
   struct Pending {
     msg::Offer offer;
+    msg::Fingerprint fingerprint = kFingerprintOfNothing;
     Nanos arrived = 0;  // local
     Nanos gaps = 0;     // the total of `gaps_` by then
     // Unknown until this member knows the run to be running, and its clock.
@@ -76,10 +90,14 @@ class SampleSealer {
   Key key_of(const msg::Offer& offer) const;
   std::optional<msg::Answer> verdict(const Key& key, const Waiter& waiter);
   void take(Peer from, const msg::Offers& offers, msg::Offer offer);
+  bool is_large(const msg::Offer& offer) const;
+  std::size_t budgeted_bytes(const msg::Offer& offer) const;
+  bool fits_budget(const msg::Offer& offer) const;
+  bool admits(const msg::Offer& offer) const;
   bool has_room(const msg::Offer& offer) const;
   Nanos arrival() const;
-  Pending& hold(const Key& key, msg::Offer offer, bool witnessed);
-  void set_offer(Pending& pending, msg::Offer offer);
+  Pending& hold(const Key& key, msg::Offer offer, msg::Fingerprint fingerprint, bool witnessed);
+  void set_offer(Pending& pending, msg::Offer offer, msg::Fingerprint fingerprint = kFingerprintOfNothing);
   Nanos deadline_of(const Pending& pending) const;
   void judge(Pending& pending) const;
   void judge_as_timekeeper();
@@ -91,6 +109,7 @@ class SampleSealer {
   Tick overdue() const { return overdue_in(current_tick()); }
   Tick witness_end() const;
   void watch_deadlines();
+  std::size_t tell_of(const Pending& pending, msg::Offers& offers) const;
   msg::Offers testimony(Held::iterator& next) const;
   bool is_due(Held::iterator next) const;
   void bear_witness();
@@ -99,6 +118,9 @@ class SampleSealer {
   void receive_in_hearing(NodeId from, const msg::Offers& offers);
   void answer_summons();
   void pass_on(NodeId leader);
+  void send_whole(NodeId leader, const Pending& pending);
+  void hear_mentions(NodeId from, const msg::Offers& offers);
+  void send_wanted();
   Tick past_offers(Tick tick, Tick stop) const;
   bool awaits_last_sample() const;
   Tick sealable(std::optional<Tick> sensed) const;
@@ -112,6 +134,7 @@ class SampleSealer {
   const Ledger& ledger_;
   InputSearch& search_;
   ReplicatedLog& log_;
+  SampleBudget& budget_;
   const std::uint32_t sensor_;
   const Sensor& spec_;
   const SensorMode mode_;
@@ -152,6 +175,8 @@ class SampleSealer {
       true;  // this member has not led and run all the time since it last looked for an outage
   std::optional<Hearing> hearing_;
   Summons summons_;
+  AwaitedSamples awaited_;
+  std::set<Tick> wanted_;  // by the leader
 };
 
 }  // namespace myelin

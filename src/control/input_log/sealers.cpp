@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
+#include "protocol/large_samples.h"
+
 namespace myelin {
 
 Sealers::Sealers(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log,
-                 const Coordinator& coordinator)
+                 SampleBudget& budget, const Coordinator& coordinator)
     : run_(*context.run), ledger_(ledger), log_(log), coordinator_(coordinator) {
   for (std::uint32_t sensor = 0; sensor < run_.model.sensors.size(); ++sensor)
-    sealers_.emplace_back(context, ledger, search, log, sensor);
+    sealers_.emplace_back(context, ledger, search, log, budget, sensor);
 }
 
 // No input may follow the entry that ends the run, since its readers stop there.
@@ -27,6 +29,12 @@ std::uint64_t Sealers::refused_in_time() const {
   std::uint64_t samples = 0;
   for (const SampleSealer& sealer : sealers_) samples += sealer.refused_in_time();
   return samples;
+}
+
+std::optional<Bytes> Sealers::fill_in(ByteView outline) const {
+  return fill_in_seal(outline, [this](std::uint32_t sensor, Tick tick) {
+    return sensor < sealers_.size() ? sealers_[sensor].held_values(tick) : nullptr;
+  });
 }
 
 void Sealers::poll() {

@@ -9,10 +9,12 @@ namespace myelin {
 class Sealers {
  public:
   Sealers(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log,
-          const Coordinator& coordinator);
+          SampleBudget& budget, const Coordinator& coordinator);
 
   void receive(Peer from, msg::Offers& offers) { sealers_[offers.sensor].receive(from, offers); }
   void poll();
+  // As in LogUser.
+  std::optional<Bytes> fill_in(ByteView outline) const;
   // The least of theirs, or 0 without sensors.
   Tick proposed() const;
   std::uint64_t refused_in_time() const;

@@ -67,6 +67,10 @@ class WatchedNode final : public Actor, private Host {
     const bool skips = cluster_.plant() == Plant::kSkippedSync && lane == DiskLane::kModuleLog;
     host_.disk(lane, skips ? without_sync(std::move(work)) : std::move(work), std::move(done));
   }
+  std::int64_t memory_limit() override { return cluster_.scenario_.is_cramped ? std::int64_t{1} << 36 : 0; }
+  std::size_t small_bytes(std::size_t usual) override {
+    return cluster_.scenario_.is_cramped ? std::min<std::size_t>(usual, 256) : usual;
+  }
   Nanos now() override { return host_.now(); }
   Nanos unread_for() override { return host_.unread_for(); }
   std::uint64_t random() override { return host_.random(); }

@@ -6,6 +6,7 @@
 #include "model/load.h"
 #include "placement/placement.h"
 #include "sim/cluster/burst_scenario.h"
+#include "sim/cluster/camera_scenario.h"
 #include "sim/cluster/dense_scenario.h"
 #include "sim/cluster/random_model.h"
 #include "sim/cluster/weather_scenario.h"
@@ -153,6 +154,8 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   const bool dense = is_dense(seed) && mode != Mode::kLate && mode != Mode::kDrift;
   if (dense)
     scenario.model_file += dense_additions(for_density, parse_model(scenario.model_file), is_timed(mode));
+  if (has_cameras(seed) && mode != Mode::kLate) scenario.model_file += kCameras;
+  scenario.is_cramped = is_cramped(seed) && mode == Mode::kStorm;
   setup.lists_apart = for_lists.chance(0.9);
   setup.model = parse_model(scenario.model_file);
   Random for_parts(seed ^ 0x9a275U);

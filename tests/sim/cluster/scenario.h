@@ -41,6 +41,7 @@ struct Scenario {
   Wires wires;  // without faults
   Speed speed;
   bool has_zones = false;
+  bool is_cramped = false;
 };
 
 Mode usual_mode(std::uint64_t seed);

@@ -1,5 +1,6 @@
 #include <limits>
 
+#include "sim/cluster/camera_scenario.h"
 #include "sim/cluster/users.h"
 #include "sim/cluster/violation.h"
 
@@ -28,7 +29,8 @@ void Sender::forget() {
 
 Sample Sender::sample(Tick tick, int variant) const {
   Random random(cluster_.setup().id + static_cast<std::uint64_t>(tick) * 8 + sensor_ * 2 + variant);
-  Sample sample{tick, std::vector<float>(spec_.holds() ? spec_.channels : random.below(6))};
+  const bool bursts = spec_.channels == kCameraChannels && random.chance(0.2);
+  Sample sample{tick, std::vector<float>(spec_.holds() ? spec_.channels : random.below(bursts ? 8000 : 6))};
   if (!spec_.holds()) {
     for (float& value : sample.values) value = static_cast<float>(random.below(spec_.channels));
     return sample;
@@ -66,6 +68,8 @@ void Sender::send_live(Client& client, Tick tick) {
   const auto nearby = [&] {
     return std::max(first_own_tick(cluster_.setup()), tick + random.between(-30, 10));
   };
+  // A camera's frames are some ticks apart, so their seals wait for deadlines.
+  if (spec_.holds() && spec_.channels == kCameraChannels && tick % 7 > 1) return;
   if (!random.chance(2 * sloppiness_)) send(client, {sample(tick)});
   if (slips()) send(client, {sample(nearby())});
   if (slips())

@@ -62,7 +62,9 @@ Nanos Application::poll() {
   if (leadership_ == 0 || workload_.entry_every == kNever) return compacts ? poll_log() : next;
   if (host_.now() >= propose_at_) {
     propose_at_ = host_.now() + workload_.entry_every;
-    log_->propose(proposed_.emplace_back(padded(host_.random(), workload_.entry_bytes)));
+    const std::uint64_t value = host_.random();
+    const Bytes& entry = proposed_.emplace_back(padded(value, workload_.entry_bytes));
+    workload_.fill_chance ? log_->propose_outlined(entry, padded(value, 0)) : log_->propose(entry);
   }
   return std::min(poll_log(), propose_at_);
 }
@@ -81,10 +83,18 @@ Nanos Application::poll_log() {
   return next;
 }
 
-void Application::apply(LogIndex index, ByteView entry) {
+std::optional<Bytes> Application::fill_in(ByteView outline) {
+  if (draw() >= workload_.fill_chance.value()) return std::nullopt;
+  Bytes entry(outline.begin(), outline.end());
+  entry.resize(entry.size() + workload_.entry_bytes);
+  if (draw() < workload_.wrong_fill_chance) ++entry.back();
+  return entry;
+}
+
+void Application::apply(LogIndex index, const std::shared_ptr<const Bytes>& entry) {
   if (index != applied_++) throw Violation(fmt::format("entry {} came out of order", index));
-  history_.record(index, entry);
-  just_applied_.emplace_back(entry.begin(), entry.end());
+  history_.record(index, *entry);
+  just_applied_.push_back(*entry);
 }
 
 void Application::restore(LogIndex next, ByteView snapshot) {

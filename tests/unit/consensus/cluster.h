@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <stdexcept>
 
 #include "consensus/replicated_log.h"
@@ -23,6 +24,10 @@ struct Workload {
   std::size_t entry_bytes = 0;       // of padding, as is the next
   std::size_t snapshot_bytes = 0;
   LogIndex compact_every = 4096;
+  // If set, an entry has an outline without its padding. Each try to fill it in succeeds with this chance.
+  std::optional<double> fill_chance{};
+  double wrong_fill_chance = 0;
+  double full_chance = 0;
 };
 
 // Everything that any member ever applied. Throws Violation.
@@ -52,14 +57,20 @@ class Application final : public Actor, public LogUser {
   void disconnected(Peer /*peer*/) override {}
   Nanos poll() override;
 
-  void apply(LogIndex index, ByteView entry) override;
+  void apply(LogIndex index, const std::shared_ptr<const Bytes>& entry) override;
+  std::optional<Bytes> fill_in(ByteView outline) override;
+  bool is_full() override { return workload_.full_chance > 0 && draw() < workload_.full_chance; }
   void restore(LogIndex next, ByteView snapshot) override;
   void send(NodeId to, Channel channel, Bytes message) override {
+    sent_bytes[channel] += message.size();
     host_.send(to, channel, std::move(message));
   }
 
+  std::map<Channel, std::size_t> sent_bytes;
+
  private:
   Nanos poll_log();
+  double draw() { return static_cast<double>(host_.random() % 1000) / 1000; }
 
   Host& host_;
   const Workload& workload_;

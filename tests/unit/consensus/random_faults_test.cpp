@@ -13,8 +13,8 @@ namespace {
 class Storm {
  public:
   // With `amnesiacs_vote`, a node that lost its disk claims to be a founder of a new run.
-  Storm(std::uint64_t seed, bool amnesiacs_vote)
-      : cluster_(seed, 3 + seed % 3), random_(cluster_.random()), amnesiacs_vote_(amnesiacs_vote) {}
+  Storm(std::uint64_t seed, bool amnesiacs_vote, bool outlined = false)
+      : cluster_(seed, 3 + seed % 3), random_(cluster_.random()), amnesiacs_vote_(amnesiacs_vote), outlined_(outlined) {}
 
   void run() {
     draw_conditions();
@@ -37,6 +37,11 @@ class Storm {
                          .entry_bytes = random_.one_of<std::size_t>({0, 0, 100, 3000, 12'000}),
                          .snapshot_bytes = random_.one_of<std::size_t>({0, 0, 0, 100'000, 600'000}),
                          .compact_every = random_.spread(8, 500)};
+    if (outlined_) {
+      cluster_.workload.fill_chance = random_.one_of({0.0, 0.05, 0.5, 1.0});
+      cluster_.workload.wrong_fill_chance = random_.one_of({0.0, 0.1});
+      cluster_.workload.full_chance = random_.one_of({0.0, 0.0, 0.1});
+    }
     sim::Wires& wires = cluster_.network().wires;
     wires.delay = scale_ * random_.spread(50 * kMicrosecond, 1500 * kMicrosecond);
     wires.jitter = random_.spread(wires.delay / 8, 2 * wires.delay);
@@ -179,6 +184,7 @@ class Storm {
   Cluster cluster_;
   sim::Random& random_;
   bool amnesiacs_vote_;
+  bool outlined_;
   Nanos scale_ = 1;
   std::vector<sim::Disk> backups_;
   std::optional<NodeId> stale_;
@@ -190,16 +196,20 @@ std::uint64_t setting(const char* name, std::uint64_t otherwise) {
   return text != nullptr ? std::stoull(text) : otherwise;
 }
 
-TEST(RandomFaults, LoseNothingAndHeal) {
+void run_storms(bool outlined) {
   const std::uint64_t first = setting("MYELIN_FIRST_SEED", 0);
-  for (std::uint64_t seed = first; seed < first + setting("MYELIN_SEEDS", 500); ++seed) {
+  for (std::uint64_t seed = first; seed < first + setting("MYELIN_SEEDS", outlined ? 250 : 500); ++seed) {
     try {
-      Storm(seed, false).run();
+      Storm(seed, false, outlined).run();
     } catch (const std::exception& error) {
       ADD_FAILURE() << "seed " << seed << ": " << error.what();
     }
   }
 }
+
+TEST(RandomFaults, LoseNothingAndHeal) { run_storms(false); }
+
+TEST(RandomFaults, LoseNothingWhenOutlinesAreFilledInLateWronglyOrNever) { run_storms(true); }
 
 TEST(RandomFaults, CatchAVoteFromALostDisk) {
   int contradictions = 0;

@@ -33,7 +33,7 @@ struct Founder final : Actor, LogUser {
       log->propose(note);
     return log->poll();
   }
-  void apply(LogIndex index, ByteView /*entry*/) override { applied = index + 1; }
+  void apply(LogIndex index, const std::shared_ptr<const Bytes>& /*entry*/) override { applied = index + 1; }
   void restore(LogIndex /*next*/, ByteView /*snapshot*/) override { FAIL(); }
   void send(NodeId to, Channel channel, Bytes message) override {
     host.send(to, channel, encode_envelope({run, msg::Consensus{std::move(message)}}));

@@ -102,7 +102,8 @@ class SampleSealerTest : public ::testing::Test, protected testing::LoneNode {
   HeldLog log;
   Ledger ledger{*context.run};
   InputSearch search{context.run->model.sensors};
-  SampleSealer sealer{context, ledger, search, log, 0};
+  SampleBudget budget{context};
+  SampleSealer sealer{context, ledger, search, log, budget, 0};
   bool replayed = false;
   std::uint64_t senders_clock = 1;
 };

@@ -50,6 +50,7 @@ class LoneNode : private Host, private TickHost {
   std::uint64_t random() override { return world_.random().next(); }
   Nanos unread_for() override { return unread; }
   Nanos cpu_used() override { return 0; }
+  std::int64_t memory_limit() override { return memory; }
   void send(Peer to, Channel channel, Bytes message) override {
     if (stuck) (*stuck)[channel] += message.size();
     sent.emplace_back(to, decode_envelope(message).message);
@@ -86,6 +87,7 @@ class LoneNode : private Host, private TickHost {
   std::vector<std::int64_t> ranks;  // of the jobs
   std::map<Peer, std::size_t> backlogs;
   Nanos unread = 0;
+  std::int64_t memory = 0;
   Nanos suspended = 0;
   std::optional<std::map<Channel, std::size_t>> stuck;  // in their place: all that has been sent
 };
