@@ -41,7 +41,7 @@ void LogState::add(Bytes entry, std::vector<NodeId> successors) {
 bool LogState::adopt(const Ballot& ballot, Suffix suffix) {
   const bool same_leader = ballot == accepted;
   if (same_leader && suffix.end() <= end()) return true;
-  const LogIndex keep = same_leader ? end() : commit;
+  const LogIndex keep = kept_under(ballot);
   if (suffix.from > keep && !suffix.snapshot) return false;
   if (suffix.end() < keep) throw RunError(kCommitsAreLost);
   const LogIndex from = std::max(keep, suffix.from);

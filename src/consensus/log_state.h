@@ -59,6 +59,8 @@ class LogState : public Marks {
   bool is_bulky(LogIndex from) const;
 
   void add(Bytes entry, std::vector<NodeId> successors = {});
+  // adopt() takes no entry before this.
+  LogIndex kept_under(const Ballot& ballot) const { return ballot == accepted ? end() : commit; }
   // Becomes, or extends, the log of `ballot`. False, and no change, if that would leave a gap.
   bool adopt(const Ballot& ballot, Suffix suffix);
   // Replaces everything from `keep` on, which `suffix` must cover.

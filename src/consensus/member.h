@@ -79,9 +79,9 @@ class Member final : public ReplicatedLog {
   struct Follower {
     NodeId node = kNoNode;
     Incarnation admitted = 0;
-    LogIndex next = 0;  // everything before it has been sent
+    LogIndex next = 0;    // everything before it has been sent
     LogIndex unsent = 0;  // from here on, not even once
-    LogIndex told = 0;  // the sum of the commit and vote marks last sent
+    LogIndex told = 0;    // the sum of the commit and vote marks last sent
     std::optional<Hold> told_hold;
     Nanos sent_at = 0;
     Nanos heartbeat_at = 0;

@@ -32,12 +32,13 @@ bool Outlines::put_suffix(Append& append, const LogState& log, LogIndex from, Lo
   return true;
 }
 
-std::optional<Arrival> WaitingAppends::take_whole(LogUser& user) {
+std::optional<Arrival> WaitingAppends::take_whole(const LogState& log, LogUser& user) {
   if (arrivals_.empty()) return std::nullopt;
   Append& append = arrivals_.front().append;
   Suffix& suffix = append.suffix.value();
   for (; !append.outlines.empty(); append.outlines.pop_back()) {
     Outline& outline = append.outlines.back();
+    if (outline.index < log.kept_under(append.ballot)) continue;
     std::optional<Bytes> entry;
     try {
       if (!outline.bytes.empty()) entry = user.fill_in(outline.bytes);

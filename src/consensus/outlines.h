@@ -1,6 +1,6 @@
 // Clients give large samples to all members, so the leader sends such an entry as an outline, without them.
-// A follower fills it in and checks it before it takes it. So a log holds whole entries only, and a vote means
-// what it always does. Whatever goes wrong here is as harmless as a lost message.
+// A follower fills it in and checks it before it takes it. So a log holds whole entries only, and a vote
+// means what it always does. Whatever goes wrong here is as harmless as a lost message.
 #pragma once
 
 #include <deque>
@@ -40,7 +40,7 @@ class WaitingAppends {
   void add(Arrival arrival) { arrivals_.push_back(std::move(arrival)); }
   void clear() { arrivals_.clear(); }
   // The first, if it can be made whole now.
-  std::optional<Arrival> take_whole(LogUser& user);
+  std::optional<Arrival> take_whole(const LogState& log, LogUser& user);
 
  private:
   std::deque<Arrival> arrivals_;

@@ -4,7 +4,6 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <optional>
 #include <string>
 
 #include "platform/host.h"
@@ -31,7 +30,8 @@ class LogUser {
   // The log takes committed entries for common ones. The rest tell those of a copy that has gone its own way.
   virtual Bytes history() const { return {}; }
   virtual bool shares(ByteView /*history*/) const { return true; }
-  // The entry that a leader has proposed with this outline, if this member has the rest yet. The log checks it.
+  // The entry that a leader has proposed with this outline, if this member has the rest yet. The log checks
+  // it.
   virtual std::optional<Bytes> fill_in(ByteView /*outline*/) { return std::nullopt; }
   // It has no memory for more entries until its disk has done some work. It then falls behind the others.
   virtual bool is_full() { return false; }

@@ -56,8 +56,8 @@ void Member::handle(NodeId from, Append& append) {
   }
   if (append.piece) append.suffix = catch_up_.add(append.ballot, std::move(*append.piece), sender.sent_at);
   take_waiting();
-  const bool waits = !append.outlines.empty() ||
-                     (!waiting_.empty() && append.suffix && append.suffix->from > log_.end() && !append.piece);
+  const bool waits = !append.outlines.empty() || (!waiting_.empty() && append.suffix &&
+                                                  append.suffix->from > log_.end() && !append.piece);
   Arrival arrival{std::move(append), sender.commit, sender.sent_at, now_};
   if (!waits) return take(std::move(arrival));
   // The marks need not wait.
@@ -79,7 +79,7 @@ Nanos Member::take_waiting() {
   if (waiting_.empty()) return kNever;
   const Ballot ballot = waiting_.first().append.ballot;
   if (ballot != promised_ || ballot.epoch != log_.epoch.number || leader_ != ballot.node) waiting_.clear();
-  while (std::optional<Arrival> whole = waiting_.take_whole(user_)) take(std::move(*whole));
+  while (std::optional<Arrival> whole = waiting_.take_whole(log_, user_)) take(std::move(*whole));
   if (waiting_.empty()) return kNever;
   const Nanos until = waiting_.first().arrived_at + std::min(leaders_patience_ / 2, kLongestWaitForClient);
   if (now_ < until) return until;

@@ -69,14 +69,31 @@ void TickPort::forward(Peer from, Message message) {
 
 void TickPort::follow(const Ledger& ledger) {
   if (std::exchange(ledger_revision_, ledger.revision()) == ledger.revision()) return;
+  struct Sealed {
+    std::uint32_t sensor = 0;
+    Tick oldest = 0;
+    Tick from = 0;
+    Tick to = 0;
+    std::optional<Raster> ticks;  // unless they are all empty
+  };
+  std::vector<Sealed> fresh;
   for (std::uint32_t sensor = 0; sensor < sealed_.size(); ++sensor) {
     const SampleWindow& samples = ledger.samples(sensor);
     if (samples.to() <= sealed_[sensor]) continue;
-    Raster fresh = samples.since(std::exchange(sealed_[sensor], samples.to()));
-    post([sensor, fresh = std::move(fresh), oldest = samples.from()](Scheduler& scheduler) {
-      scheduler.add_samples(sensor, fresh, oldest);
-    });
+    const Tick from = std::max(std::exchange(sealed_[sensor], samples.to()), samples.from());
+    fresh.push_back({sensor, samples.from(), from, samples.to()});
+    if (samples.count() > 0) fresh.back().ticks = samples.since(from);
   }
+  if (fresh.empty()) return;
+  post([fresh = std::move(fresh)](Scheduler& scheduler) {
+    Raster quiet;
+    for (const auto& [sensor, oldest, from, to, ticks] : fresh) {
+      if (!ticks && (quiet.from() != from || quiet.to() != to)) {
+        for (quiet.reset(from); quiet.to() < to;) quiet.close_tick();
+      }
+      scheduler.add_samples(sensor, ticks ? *ticks : quiet, oldest);
+    }
+  });
 }
 
 void TickPort::flush() {

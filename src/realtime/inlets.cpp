@@ -196,7 +196,8 @@ Nanos Inlets::starved(FeedId feed, Nanos since) {
   Nanos wake = std::min(now_ + rested(kStarvedAskGap), hedge(feed, since));
   for (Supplier& supplier : inlet.suppliers) {
     const Nanos last = std::max(since, supplier.contact);
-    const Nanos gap = rested(std::max(std::min(2 * (last - since), kStarvedAskGap), patience(feed, supplier.node)));
+    const Nanos gap =
+        rested(std::max(std::min(2 * (last - since), kStarvedAskGap), patience(feed, supplier.node)));
     if (now_ >= last + gap) ask(feed, supplier);
     wake = std::min(wake, std::max(since, supplier.contact) + gap);
   }
@@ -207,7 +208,8 @@ Nanos Inlets::starved(FeedId feed, Nanos since) {
 Nanos Inlets::hedge(FeedId feed, Nanos since) {
   Inlet& inlet = inlets_[feed];
   if (inlet.sensor.is_wide()) {
-    if (const Nanos overdue = inlet.sensor.overdue_at(context_, view_, feed, since); now_ < overdue) return overdue;
+    if (const Nanos overdue = inlet.sensor.overdue_at(context_, view_, feed, since); now_ < overdue)
+      return overdue;
     if (inlet.sensor.hear_all(now_)) review_suppliers();
     return kNever;
   }

@@ -20,7 +20,8 @@ void SensorSupply::note_first(NodeId node, const Raster& ticks) {
     is_wide_ = ticks.at(tick).size() > kLargeRow;
 }
 
-Nanos SensorSupply::overdue_at(const TickContext& context, const RunView& view, FeedId feed, Nanos since) const {
+Nanos SensorSupply::overdue_at(const TickContext& context, const RunView& view, FeedId feed,
+                               Nanos since) const {
   if (goes_by_own_ || !context.run->options.paced || !view.running()) return since + kLongWait;
   const Tick waiting = context.heard[feed].to() + context.run->feeds[feed].reach;
   return std::max(since, view.start_of(waiting) - kTimeToTurn);
@@ -34,10 +35,12 @@ void SensorSupply::choose(const TickContext& context, const RunView& view, FeedI
   const bool narrow = is_wide_ && now >= hears_all_until_;
   const Track& own = context.sealed[context.run->feeds[feed].index];
   const Tick mark = context.heard[feed].to();
-  goes_by_own_ = narrow && is_member(context.self) && own.from() <= mark && mark <= own.to() + kTimetableTicks;
+  goes_by_own_ =
+      narrow && is_member(context.self) && own.from() <= mark && mark <= own.to() + kTimetableTicks;
   if (goes_by_own_) return;
   for (const NodeId member : view.members) {
-    if (member != context.self && (!narrow || member == first_ || !is_member(first_))) chosen.push_back({member});
+    if (member != context.self && (!narrow || member == first_ || !is_member(first_)))
+      chosen.push_back({member});
   }
 }
 

@@ -13,7 +13,8 @@ class AwaitedSamples {
   // After an outage there may be many, and they come one after another.
   void add(const msg::Mention& sample, Nanos now, bool after_outage) {
     const Nanos turn = after_outage ? std::clamp(last_until_, now, now + kLongestTurn) : now;
-    if (awaited_.try_emplace(sample.tick, sample.fingerprint, turn + kWait).second) last_until_ = turn + kWait;
+    if (awaited_.try_emplace(sample.tick, sample.fingerprint, turn + kWait).second)
+      last_until_ = turn + kWait;
   }
   // Says whether it was awaited.
   bool arrives(const msg::Mention& sample) {

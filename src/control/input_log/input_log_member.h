@@ -55,7 +55,9 @@ class InputLogMember final : private LogUser {
  private:
   struct Seat {
     Seat(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log)
-        : budget(context), coordinator(context, ledger, log), sealers(context, ledger, search, log, budget, coordinator) {}
+        : budget(context),
+          coordinator(context, ledger, log),
+          sealers(context, ledger, search, log, budget, coordinator) {}
     SampleBudget budget;
     Coordinator coordinator;
     Sealers sealers;

@@ -241,7 +241,8 @@ bool Ledger::has_room(std::uint32_t sensor) const {
   return unsaved < kFeedHistory || (unsaved < kMaxUnsavedTicks && ticks.count() < most_values);
 }
 
-// A holder that is further behind catches up from its twin. Large samples get no more slack than the longest link.
+// A holder that is further behind catches up from its twin. Large samples get no more slack than the longest
+// link.
 void Ledger::drop_saved(std::uint32_t sensor) {
   SampleWindow& ticks = samples_[sensor];
   const Tick slack = is_squeezed(ticks) ? kLeastKeptTicks : kFeedHistory - kLongestReach;
@@ -294,7 +295,8 @@ void Ledger::take(std::uint32_t sensor, const entry::Seal& seal) {
     interventions_[sensor].take(seal, kept ? samples_[sensor].last_page() : unkept);
   } else {
     note_outcomes(sensor, seal);
-    if (kept) feed_samples(setup_, seal, samples_[sensor].last_page());
+    if (kept && !seal.accepted.empty()) feed_samples(setup_, seal, samples_[sensor].last_page());
+    if (kept) samples_[sensor].pad_to(seal.to);
   }
   progress_.sealed[sensor] = seal.to;
   forget_outcomes(sensor);

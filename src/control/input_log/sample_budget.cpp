@@ -36,8 +36,9 @@ bool SampleBudget::admits(Tick tick, std::size_t bytes) {
   if (taken == 0 || taken + bytes <= share()) return true;
   if (context_.now >= warn_at_) {
     warn_at_ = context_.now + 10 * kSecond;
-    spdlog::warn("samples are refused as late, since this node's memory allows for only {} MB of them a second",
-                 share() * (kSecond / kTickLength) / kTicksOfAShare / 1'000'000);
+    spdlog::warn(
+        "samples are refused as late, since this node's memory allows for only {} MB of them a second",
+        share() * (kSecond / kTickLength) / kTicksOfAShare / 1'000'000);
   }
   return false;
 }

@@ -154,7 +154,8 @@ void SampleSealer::take(Peer from, const msg::Offers& offers, msg::Offer offer) 
   }
   const bool was_awaited = awaited_.arrives({tick, waiter.fingerprint});
   if (over || !(is_intervention(key) || (has_room(offer) && fits_budget(offer)))) return;
-  Pending& pending = hold(key, std::move(offer), waiter.fingerprint, was_awaited || (offers.witnessed && !is_client(from)));
+  Pending& pending =
+      hold(key, std::move(offer), waiter.fingerprint, was_awaited || (offers.witnessed && !is_client(from)));
   if (pending.waiters.size() < kMaxWaiters &&
       std::ranges::find(pending.waiters, waiter) == pending.waiters.end())
     pending.waiters.push_back(waiter);
@@ -174,7 +175,9 @@ std::size_t SampleSealer::budgeted_bytes(const msg::Offer& offer) const {
 bool SampleSealer::fits_budget(const msg::Offer& offer) const {
   constexpr Tick kDueSoon = 50;
   const Tick tick = offer.sample.tick;
-  if (!is_large(offer) || tick == proposed() || pending_.empty() || pending_.contains({tick})) return true;
+  if (!is_large(offer) || tick == std::max(sealed(), proposed()) || pending_.empty() ||
+      pending_.contains({tick}))
+    return true;
   const bool can_wait = tick < sealed() || (paced_now() && tick > current_tick() + kDueSoon);
   return budget_.has_room(budgeted_bytes(offer), can_wait);
 }
@@ -185,7 +188,9 @@ bool SampleSealer::admits(const msg::Offer& offer) const {
 
 const PackedFloats* SampleSealer::held_values(Tick tick) const {
   const auto held = pending_.find({tick});
-  return held == pending_.end() || held->second.offer.sample.values.empty() ? nullptr : &held->second.offer.sample.values;
+  return held == pending_.end() || held->second.offer.sample.values.empty()
+             ? nullptr
+             : &held->second.offer.sample.values;
 }
 
 bool SampleSealer::has_room(const msg::Offer& offer) const {
@@ -211,7 +216,8 @@ Nanos SampleSealer::arrival() const {
   return std::min(context_.now, context_.host.now() - unread);
 }
 
-SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, msg::Fingerprint fingerprint, bool witnessed) {
+SampleSealer::Pending& SampleSealer::hold(const Key& key, msg::Offer offer, msg::Fingerprint fingerprint,
+                                          bool witnessed) {
   const auto [held, is_first] = pending_.try_emplace(key);
   Pending& pending = held->second;
   const Nanos arrived = arrival();
@@ -400,8 +406,8 @@ Tick SampleSealer::sealable(std::optional<Tick> sensed) const {
     if (overdue_.empty()) return proposed_;
     stride = stride_;
     // A tick that has its sample need not wait for its deadline.
-    const Tick past_grace =
-        std::min({overdue_.front(), overdue(), awaited_.first(), grace_ == kMaxGrace ? heard_past_ : kMaxTick});
+    const Tick past_grace = std::min(
+        {overdue_.front(), overdue(), awaited_.first(), grace_ == kMaxGrace ? heard_past_ : kMaxTick});
     const Tick closed = hearing_ ? proposed_ : std::max(proposed_, past_grace);
     to = past_offers(closed, current_tick() + 1);
     if (limit == progress.end && awaits_last_sample()) --limit;
@@ -436,8 +442,8 @@ void SampleSealer::add_samples(entry::Seal& seal) {
     }
     values += weight(pending.offer);
     if (pending.proposed_under == leadership_) continue;
-    const bool accepted =
-        tick >= seal.from && pending.offer.kind != Kind::kLate && pending.on_time.value_or(true) && admits(pending.offer);
+    const bool accepted = tick >= seal.from && pending.offer.kind != Kind::kLate &&
+                          pending.on_time.value_or(true) && admits(pending.offer);
     if (const auto repeated = stands_for(pending.offer); repeated && !(accepted && may_repeat(*repeated))) {
       // Another's sample for the tick takes its place when it comes again, and gets the marker.
       set_offer(pending, {{tick}, Kind::kNothing});

@@ -32,9 +32,14 @@ class SampleSealer {
   // it has no intervention: their ticks are sealed as far as `sensed`, where the last sensor has got to.
   // If there is `silent`, the caller proposes what is left there. Sensors must take their turns in order.
   void poll(bool may_log, std::optional<Tick> sensed = {}, SilentSeals* silent = nullptr);
+  // It holds nothing, so in a paced run it needs a poll only once in each tick.
+  bool is_idle() const {
+    return pending_.empty() && answers_.empty() && !hearing_ && !summons_.next && wanted_.empty();
+  }
   Tick proposed() const { return leadership_ == log_.leadership() ? proposed_ : sealed(); }
   // Of the offer that it holds for that tick, if any.
   const PackedFloats* held_values(Tick tick) const;
+  Tick current_tick() const;
   // As in NodeUsage.
   std::uint64_t refused_in_time() const { return refused_in_time_; }
 
@@ -49,7 +54,9 @@ class SampleSealer {
   // Longer than a take-over from one lost leader, who would be waited for in vain.
   static constexpr Tick kOutageTicks = 24;
   // What it counts for against the limits on values.
-  static std::size_t weight(const msg::Offer& offer) { return std::max<std::size_t>(offer.sample.values.size(), 1); }
+  static std::size_t weight(const msg::Offer& offer) {
+    return std::max<std::size_t>(offer.sample.values.size(), 1);
+  }
 
   struct Waiter {
     Peer peer;
@@ -84,7 +91,6 @@ class SampleSealer {
   Tick sealed() const { return ledger_.progress().sealed[sensor_]; }
   bool paced_now() const;
   Tick offers_end() const;
-  Tick current_tick() const;
 
   void follow_clock();
   Key key_of(const msg::Offer& offer) const;

@@ -11,7 +11,7 @@ class Sealers {
   Sealers(RunContext& context, const Ledger& ledger, InputSearch& search, ReplicatedLog& log,
           SampleBudget& budget, const Coordinator& coordinator);
 
-  void receive(Peer from, msg::Offers& offers) { sealers_[offers.sensor].receive(from, offers); }
+  void receive(Peer from, msg::Offers& offers);
   void poll();
   // As in LogUser.
   std::optional<Bytes> fill_in(ByteView outline) const;
@@ -20,13 +20,25 @@ class Sealers {
   std::uint64_t refused_in_time() const;
 
  private:
-  bool closed() const;
+  // While this stays the same, a sealer that is idle has nothing to do.
+  struct Moment {
+    Tick tick = 0;
+    std::uint64_t clock = 0;
+    std::uint64_t leadership = 0;
+    bool operator==(const Moment&) const = default;
+  };
 
+  bool closed() const;
+  std::optional<Moment> moment() const;
+
+  RunContext& context_;
   const Blueprint& run_;
   const Ledger& ledger_;
   ReplicatedLog& log_;
   const Coordinator& coordinator_;
   std::vector<SampleSealer> sealers_;
+  std::optional<Moment> polled_at_;
+  std::vector<bool> idle_;  // by sensor
 };
 
 }  // namespace myelin

@@ -40,8 +40,7 @@ void SampleSealer::bear_witness() {
   witnessed_ = std::max({witnessed_, Key{sealed()}, Key{overdue_.back() - kMaxWitnessedTicks}});
   auto next = pending_.lower_bound(witnessed_);
   while (is_due(next) && context_.host.backlog(leader, Channel::kUrgent) < kMaxWitnessBacklog) {
-    if (msg::Offers offers = testimony(next); offers.has_samples())
-      context_.send(leader, std::move(offers));
+    if (msg::Offers offers = testimony(next); offers.has_samples()) context_.send(leader, std::move(offers));
   }
   witnessed_ = is_due(next) ? next->first : std::max(witnessed_, Key{witness_end()});
 }
@@ -98,7 +97,8 @@ void SampleSealer::answer_summons() {
 void SampleSealer::pass_on(NodeId leader) {
   if (std::exchange(passed_to_, leader) != leader) passed_ = {};
   for (auto next = pending_.lower_bound(std::max(passed_, Key{sealed()}));
-       next != pending_.end() && context_.host.backlog(leader, Channel::kInputLog) < kMaxWitnessBacklog; ++next) {
+       next != pending_.end() && context_.host.backlog(leader, Channel::kInputLog) < kMaxWitnessBacklog;
+       ++next) {
     Pending& pending = next->second;
     passed_ = next->first;
     if (pending.certain && std::exchange(pending.passed_to, leader) != leader) send_whole(leader, pending);

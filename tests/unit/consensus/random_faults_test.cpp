@@ -14,7 +14,10 @@ class Storm {
  public:
   // With `amnesiacs_vote`, a node that lost its disk claims to be a founder of a new run.
   Storm(std::uint64_t seed, bool amnesiacs_vote, bool outlined = false)
-      : cluster_(seed, 3 + seed % 3), random_(cluster_.random()), amnesiacs_vote_(amnesiacs_vote), outlined_(outlined) {}
+      : cluster_(seed, 3 + seed % 3),
+        random_(cluster_.random()),
+        amnesiacs_vote_(amnesiacs_vote),
+        outlined_(outlined) {}
 
   void run() {
     draw_conditions();

@@ -94,7 +94,8 @@ TEST_F(LargeSampleTest, AnOutlineIsSmallAndGivesTheSameEntry) {
   const Bytes outline = outline_of(context.host, seal);
   EXPECT_LT(outline.size(), 100);
   EXPECT_EQ(fill_in_seal(outline, [&](std::uint32_t, Tick) { return &values; }), encode_entry(seal));
-  EXPECT_FALSE(fill_in_seal(outline, [&](std::uint32_t, Tick tick) { return tick == 5 ? &values : nullptr; }));
+  EXPECT_FALSE(
+      fill_in_seal(outline, [&](std::uint32_t, Tick tick) { return tick == 5 ? &values : nullptr; }));
 }
 
 struct CrampedMemberTest : LargeSampleTest {

@@ -34,5 +34,18 @@ TEST(SampleWindow, HoldsWhatOneRasterWouldAndLeavesItsCopiesAlone) {
   }
 }
 
+TEST(SampleWindow, FallsQuietAndSpeaksAgain) {
+  Raster plain(7);
+  SampleWindow window(plain);
+  for (std::uint32_t turn = 0; turn < 60; ++turn) {
+    const std::vector<std::uint32_t> sample(turn % 20 == 5 ? 70'000 : 0, turn);
+    plain.push(sample);
+    sample.empty() ? window.pad_to(plain.to()) : window.last_page().push(sample);
+    plain.drop_before(plain.to() - 4);
+    window.drop_before(plain.to() - 4);
+    expect_same(window, plain);
+  }
+}
+
 }  // namespace
 }  // namespace myelin
