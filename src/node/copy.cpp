@@ -161,7 +161,9 @@ CopyFacts Copy::facts() const {
                   .parts = visit() == Visit::kParts,
                   .lodged = is_lodged() && !learns_,
                   .head_start = needs_no_past(),
-                  .awaits_turn = awaits_turn()};
+                  .awaits_turn = awaits_turn(),
+                  .spare = (is_third_disk() || is_lodged()) && !learns_ && !memory_is_short_ &&
+                           tail().bytes() < kMostTailBytes / 4};
   if (computation_) {
     facts.runner = computation_->live() ? CopyFacts::Runner::kLive : CopyFacts::Runner::kReplaying;
     // A late run may leave this copy no time at all, and one checkpoint after another would only fill the

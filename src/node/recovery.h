@@ -30,6 +30,8 @@ struct CopyFacts {
   // It is lean, and needs only a state. `tail` is then that of its head start.
   bool head_start = false;
   bool awaits_turn = false;  // it is moving here, and other modules' states are on the wire
+  // It is a third disk or is lodged, so it seldom needs its state, and has room for a long tail.
+  bool spare = false;
 };
 
 enum class CopyState : std::uint8_t {
@@ -81,6 +83,8 @@ enum class WantedCheckpoints : std::uint8_t {
   kAnyNewer,
   kTwoInAChunk,
   kOneInAChunk,
+  kOneInTwoChunks,
+  kOneInThreeChunks,
   kOnlyAfterTwoChunks
 };
 
@@ -94,6 +98,8 @@ constexpr WantedCheckpoints checkpoints_wanted(const CopyFacts& copy) {
                                                    : WantedCheckpoints::kNone;
   if (copy.runner != CopyFacts::Runner::kNone)
     return copy.far_behind ? WantedCheckpoints::kAnyNewer : WantedCheckpoints::kNone;
+  // They would be a third of its traffic. A keeper goes on from its own after a resume.
+  if (copy.spare) return copy.lodged ? WantedCheckpoints::kOneInTwoChunks : WantedCheckpoints::kOneInThreeChunks;
   // Moves and late twins have many made.
   if (copy.lodged) return WantedCheckpoints::kTwoInAChunk;
   return stays(copy.role) ? WantedCheckpoints::kAnyNewer : WantedCheckpoints::kOneInAChunk;

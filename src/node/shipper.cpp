@@ -43,10 +43,8 @@ void Shipper::receive(NodeId from, const msg::Fetch& fetch) {
   const bool under_way = asker.held_up() || context_.host.backlog(from, asker.channel()) > 0;
   const msg::Fetch before = std::exchange(asker.fetch, fetch);
   const bool promoted = fetch.in_reserve != before.in_reserve;
-  if (promoted) {
-    asker.transfer.reset();
-    asker.sent_until = 0;
-  }
+  if (promoted) asker.sent_until = 0;
+  if (promoted || (asker.transfer && asker.transfer->trickles && computes(from, fetch.module))) asker.transfer.reset();
   const bool moved = promoted || fetch.from != before.from || fetch.reach != before.reach;
   if (moved) asker.in_vain_since = kNever;
   if (moved || !under_way) asker.waiting = true;
@@ -81,8 +79,19 @@ void Shipper::poll(const Tail& tail, Tick confirmed) {
   }
 }
 
-bool Shipper::congested(NodeId to, const Asker& asker, std::size_t most_bytes) {
-  if (context_.host.backlog(to, asker.channel()) <= most_bytes) return false;
+bool Shipper::computes(NodeId asker, ModuleId module) const {
+  const Holder* holder = context_.placement.find(module, asker);
+  return holder != nullptr && holder->computes;
+}
+
+// It only stores, beside two copies that compute. So nothing waits for its checkpoints.
+bool Shipper::is_spare(NodeId asker, ModuleId module) const {
+  return context_.run->options.paced && context_.running() && !computes(asker, module) &&
+         std::ranges::count_if(context_.placement.holders[module], &Holder::computes) >= 2;
+}
+
+bool Shipper::congested(NodeId to, Channel channel, std::size_t most_bytes) {
+  if (context_.host.backlog(to, channel) <= most_bytes) return false;
   context_.wake_at(context_.now + kBacklogWait);
   return true;
 }
@@ -101,7 +110,7 @@ void Shipper::answer(NodeId to, Asker& asker, const Tail& tail, Tick confirmed) 
   // fill the wire, so they wait until it is free.
   const bool repeats =
       !afresh && fetch.from < asker.sent_until && context_.now < asker.sent_blocks_at + kCrossingTime;
-  if (congested(to, asker, repeats ? 0 : kMaxBacklog)) return;
+  if (congested(to, asker.channel(), repeats ? 0 : kMaxBacklog)) return;
 
   if (afresh) asker.transfer.reset();
   if (asker.transfer) fetch.checkpoint = kMaxTick;
@@ -114,7 +123,7 @@ void Shipper::answer(NodeId to, Asker& asker, const Tail& tail, Tick confirmed) 
   if (!shipment) return;
   asker.in_vain_since = std::min(asker.in_vain_since, context_.now);
   asker.waiting = false;
-  if (!ends_with_large_checkpoint(*shipment, full)) return send(to, asker, std::move(*shipment), tail);
+  if (!ends_with_large_checkpoint(*shipment, full)) return send(to, asker, asker.channel(), std::move(*shipment), tail);
 
   // Saving may be waiting for the blocks, so they go first, and go on between the pieces.
   if (!afresh || shipment->checkpoints.size() > 1) {
@@ -123,38 +132,40 @@ void Shipper::answer(NodeId to, Asker& asker, const Tail& tail, Tick confirmed) 
                         .checkpoints = {shipment->checkpoints.back()},
                         .blocks = {shipment->blocks.back()}};
     shipment->checkpoints.pop_back();
-    send(to, asker, std::exchange(*shipment, std::move(later)), tail);
+    send(to, asker, asker.channel(), std::exchange(*shipment, std::move(later)), tail);
   }
   CheckpointPtr checkpoint = split_off_state(*shipment);
   const std::size_t received = asker.received.checkpoint.lock() == checkpoint ? asker.received.bytes : 0;
   asker.received = {checkpoint, received};
-  asker.transfer = {checkpoint, std::move(*shipment), next_piece(*checkpoint, received)};
+  asker.transfer = {checkpoint, std::move(*shipment), next_piece(*checkpoint, received),
+                    !afresh && is_spare(to, fetch.module) && !outgrows_trickle(tail)};
 }
 
 // One in each poll, so that ticks go on in between.
 void Shipper::send_piece(NodeId to, Asker& asker, const Tail& tail) {
-  if (congested(to, asker, kMaxBacklogForPieces)) return;
   Transfer& transfer = *asker.transfer;
+  const Channel channel = transfer.trickles ? Channel::kTrickle : asker.channel();
+  if (congested(to, channel, kMaxBacklogForPieces)) return;
   msg::StatePiece piece = piece_of(*transfer.checkpoint, transfer.offset);
   transfer.offset += piece.bytes.size();
-  context_.send(to, packed(std::move(piece)), asker.channel());
+  context_.send(to, packed(std::move(piece)), channel);
   context_.wake_at(context_.now + 1);
   if (transfer.offset < bytes_in_pieces(*transfer.checkpoint)) return;
-  send(to, asker, std::move(transfer.shipment), tail);
+  send(to, asker, channel, std::move(transfer.shipment), tail);
   asker.transfer.reset();
 }
 
-void Shipper::send(NodeId to, Asker& asker, msg::Shipment shipment, const Tail& tail) {
+void Shipper::send(NodeId to, Asker& asker, Channel channel, msg::Shipment shipment, const Tail& tail) {
   if (!shipment.checkpoints.empty()) {
     asker.sent_checkpoint = shipment.checkpoints.back()->tick;
     asker.sent_at = context_.now;
   }
   asker.sent_until = shipment.blocks.empty() ? 0 : std::min(shipment.blocks.back()->to(), tail.end());
   asker.sent_blocks_at = context_.now;
-  if (std::ranges::any_of(shipment.blocks, is_spilled)) return send_from_disk(to, asker, std::move(shipment));
+  if (std::ranges::any_of(shipment.blocks, is_spilled)) return send_from_disk(to, asker, channel, std::move(shipment));
   if (bytes_in(shipment) <=
       (shipment.blocks.size() > kFewBlocks ? kMostEncodedOfALongTail : kMostEncodedBetweenTicks))
-    return context_.send(to, std::move(shipment), asker.channel());
+    return context_.send(to, std::move(shipment), channel);
 
   asker.encoding = true;
   const auto message = std::make_shared<Bytes>();
@@ -163,13 +174,13 @@ void Shipper::send(NodeId to, Asker& asker, msg::Shipment shipment, const Tail& 
       tail.end() + kBlockTicks,
       [message, envelope = Envelope{context_.run->id, std::move(shipment), context_.run->generation}](
           Parallel& /*parallel*/) { *message = encode_envelope(envelope); },
-      lifeline_.guard([this, to, message, &asker, channel = asker.channel()] {
+      lifeline_.guard([this, to, message, &asker, channel] {
         asker.encoding = false;
         context_.send_encoded(to, std::move(*message), channel);
       }));
 }
 
-void Shipper::send_from_disk(NodeId to, Asker& asker, msg::Shipment shipment) {
+void Shipper::send_from_disk(NodeId to, Asker& asker, Channel channel, msg::Shipment shipment) {
   asker.encoding = true;
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
@@ -178,7 +189,7 @@ void Shipper::send_from_disk(NodeId to, Asker& asker, msg::Shipment shipment) {
         unspill(files, whole.blocks);
         return encode_envelope({run->id, std::move(whole), run->generation});
       },
-      [this, to, &asker, channel = asker.channel()](Bytes message, const std::string& error) {
+      [this, to, &asker, channel](Bytes message, const std::string& error) {
         asker.encoding = false;
         if (error.empty()) context_.send_encoded(to, std::move(message), channel);
       });

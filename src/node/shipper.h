@@ -25,6 +25,7 @@ class Shipper {
     CheckpointPtr checkpoint;
     msg::Shipment shipment;
     std::size_t offset = 0;
+    bool trickles = false;  // whatever the asker's channel is
   };
   // What the asker has of the last such checkpoint. It outlasts the transfer, whose end may be lost.
   struct Received {
@@ -51,11 +52,13 @@ class Shipper {
     bool held_up() const { return encoding || (transfer && transfer->shipment.afresh); }
   };
 
-  bool congested(NodeId to, const Asker& asker, std::size_t most_bytes);
+  bool computes(NodeId asker, ModuleId module) const;
+  bool is_spare(NodeId asker, ModuleId module) const;
+  bool congested(NodeId to, Channel channel, std::size_t most_bytes);
   void answer(NodeId to, Asker& asker, const Tail& tail, Tick confirmed);
   void send_piece(NodeId to, Asker& asker, const Tail& tail);
-  void send(NodeId to, Asker& asker, msg::Shipment shipment, const Tail& tail);
-  void send_from_disk(NodeId to, Asker& asker, msg::Shipment shipment);
+  void send(NodeId to, Asker& asker, Channel channel, msg::Shipment shipment, const Tail& tail);
+  void send_from_disk(NodeId to, Asker& asker, Channel channel, msg::Shipment shipment);
 
   RunContext& context_;
   std::map<NodeId, Asker> askers_;

@@ -14,11 +14,13 @@ Tick checkpoints_after(const RunOptions& options, const Tail& tail, WantedCheckp
   const Tick newest = tail.checkpoints().back()->tick;
   if (wanted == WantedCheckpoints::kAnyNewer) return newest;
   if (wanted == WantedCheckpoints::kOneInAChunk) return newest + kChunkTicks - 1;
+  if (wanted == WantedCheckpoints::kOneInThreeChunks) return newest + 3 * kChunkTicks - 1;
   if (wanted == WantedCheckpoints::kOnlyAfterTwoChunks)
     return tail.end() < newest + 2 * kChunkTicks ? kMaxTick : newest;
   const auto base = [&](Tick snapshot) { return snapshot_base(options, snapshot); };
   const auto next = std::ranges::upper_bound(options.snapshots, newest, {}, base);
-  return std::min(newest + kChunkTicks / 2, next == options.snapshots.end() ? kMaxTick : base(*next)) - 1;
+  const Tick gap = wanted == WantedCheckpoints::kTwoInAChunk ? kChunkTicks / 2 : 2 * kChunkTicks;
+  return std::min(newest + gap, next == options.snapshots.end() ? kMaxTick : base(*next)) - 1;
 }
 
 }  // namespace
