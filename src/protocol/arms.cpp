@@ -19,6 +19,7 @@ std::span<const std::string_view> levers() {
       // The tick path's.
       "relays",  // long links go through relays if the plan says that they do not, and the other way round
       "sides",   // likewise, a node hears only its own side
+      "no_turns",  // both copies of a module send each link at the same ticks
   });
   return kLevers;
 }

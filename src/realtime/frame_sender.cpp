@@ -1,6 +1,7 @@
 #include "realtime/frame_sender.h"
 
 #include "protocol/dense_ticks.h"
+#include "protocol/turns.h"
 
 namespace myelin {
 namespace {
@@ -27,6 +28,19 @@ bool is_worth_a_frame(Tick unsent, const Audience::Subscription& subscription) {
 
 }  // namespace
 
+Tick FrameSender::due_at(const Audience::Subscriber& subscriber, const Audience::Subscription& subscription,
+                         Tick first) const {
+  const Tick batch = subscription.batch_in_turns;
+  if (batch == 0) return subscription.cadence.due_at(first);
+  const Feed& feed = context_.run->feeds[subscription.feed];
+  const std::optional<std::uint8_t> turn = context_.turns[feed.source];
+  if (!turn) return subscription.cadence.due_at(first);
+  if (&subscription == subscriber.pacemaker) return end_of_turn(first, batch, *turn);
+  // Or a module that is a tick ahead of the pacemaker's would always send just before it.
+  const bool is_tied = subscriber.pacemaker != nullptr && batch == subscriber.pacemaker->batch_in_turns;
+  return first + std::min(batch + (is_tied ? 1 : 0), feed.reach);
+}
+
 Tick FrameSender::unsent(Peer peer, const Audience::Subscription& subscription) const {
   const Tick first = first_to_send(peer, subscription, subscription.next);
   return subscription.source.end_from(first) - first;
@@ -37,7 +51,7 @@ bool FrameSender::is_due(const Audience::Subscriber& subscriber,
   const Tick first = first_to_send(subscriber.peer, subscription, subscription.next);
   const Tick end = subscription.source.end_from(first);
   if (end <= first) return false;
-  if (subscription.leg != msg::Leg::kFromRelay) return end >= subscription.cadence.due_at(first);
+  if (subscription.leg != msg::Leg::kFromRelay) return end >= due_at(subscriber, subscription, first);
   // It waits for this node's next departure, unless its target needs it to get that far.
   return first + context_.run->feeds[subscription.feed].reach <
          round_down(subscriber.departed, kTimetableTicks) + kTimetableTicks;
@@ -54,14 +68,14 @@ FrameSender::Readiness FrameSender::readiness(const Sharing& sharing,
   for (const auto& subscription : subscriber.subscriptions) {
     if (!is_due(subscriber, *subscription)) continue;
     if (!may_wait(subscription->cadence)) return Readiness::kReady;
-    departure = std::min(departure, subscription->cadence.due_at(subscription->next));
+    departure = std::min(departure, due_at(subscriber, *subscription, subscription->next));
   }
   if (departure == kMaxTick) return Readiness::kNotDue;
   // A module that has missed an earlier departure is not waited for.
   const auto is_awaited = [&](const auto& subscription) {
     const Feed& feed = feeds[subscription->feed];
     const Tick next = subscription->next;
-    if (!may_wait(subscription->cadence) || subscription->cadence.due_at(next) != departure) return false;
+    if (!may_wait(subscription->cadence) || due_at(subscriber, *subscription, next) != departure) return false;
     const Track& source = subscription->source;
     return source.from() <= next && next <= source.to() && source.to() < departure &&
            departure <= sharing.bound_for[feed.source];
@@ -140,9 +154,9 @@ void FrameSender::send(const Audience::Subscriber& subscriber) {
   bool full = false;
   for (const std::shared_ptr<Audience::Subscription>& subscription : subscriber.subscriptions) {
     const Feed& feed = context_.run->feeds[subscription->feed];
-    if (!is_worth_a_frame(unsent(subscriber.peer, *subscription), *subscription) ||
-        !cut(subscriber.peer, *subscription))
-      continue;
+    const bool goes = subscription.get() == subscriber.pacemaker ||
+                      is_worth_a_frame(unsent(subscriber.peer, *subscription), *subscription);
+    if (!goes || !cut(subscriber.peer, *subscription)) continue;
     const Frame& frame =
         message.frames.emplace_back(subscription->feed, ticks_.from(), ticks_.to(), feed.encode(ticks_));
     // Before the relayed links are looked at: one that comes meanwhile is either seen here, or found due.

@@ -28,11 +28,15 @@ struct Audience {
     const Track& source;
     const msg::Leg leg;
     const Cadence cadence;
+    const Tick batch_in_turns;   // as in batches_in_turns()
     std::atomic<Tick> next = 0;  // a thread that moves it sends those ticks
   };
   struct Subscriber {
     Peer peer;
     std::vector<std::shared_ptr<Subscription>> subscriptions;  // those that this node relays come last
+    // The link that is due most often, if twins take turns at it. It alone keeps to them, and the others ride
+    // along.
+    const Subscription* pacemaker = nullptr;
     mutable std::atomic<Tick> departed = 0;  // the furthest that any other link has been sent
     mutable std::atomic<Nanos> held_since = kNever;
     mutable std::atomic<Nanos> sent_at = INT64_MIN;
@@ -66,6 +70,7 @@ class FrameSender {
  private:
   enum class Readiness : std::uint8_t { kNotDue, kIncomplete, kReady };
 
+  Tick due_at(const Audience::Subscriber& subscriber, const Audience::Subscription& subscription, Tick first) const;
   Tick unsent(Peer peer, const Audience::Subscription& subscription) const;
   Readiness readiness(const Sharing& sharing, const Audience::Subscriber& subscriber) const;
   void send(const Audience::Subscriber& subscriber);

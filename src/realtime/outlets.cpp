@@ -7,12 +7,23 @@ namespace {
 
 constexpr std::size_t kMaxBacklog = 4 << 20;
 
+const Audience::Subscription* pacemaker_of(const Audience::Subscriber& subscriber) {
+  const auto urgency = [](const auto& subscription) {
+    const Tick in_turns = subscription->batch_in_turns;
+    return std::pair(in_turns > 0 ? in_turns : subscription->cadence.batch, in_turns > 0);
+  };
+  const auto first = std::ranges::min_element(subscriber.subscriptions, {}, urgency);
+  return first != subscriber.subscriptions.end() && (*first)->batch_in_turns > 0 ? first->get() : nullptr;
+}
+
 }  // namespace
 
 std::shared_ptr<Audience::Subscription> Outlets::subscription_for(const msg::Want& want) const {
   const Feed& feed = context_.run->feeds[want.feed];
   const auto with = [&](const Track& source, Cadence cadence) {
-    return std::make_shared<Audience::Subscription>(want.feed, source, want.leg, cadence);
+    const bool is_direct_link = feed.kind == Feed::Kind::kLink && want.leg == msg::Leg::kDirect;
+    return std::make_shared<Audience::Subscription>(want.feed, source, want.leg, cadence,
+                                                    is_direct_link ? batches_in_turns_[feed.index] : 0);
   };
   if (want.leg == msg::Leg::kFromRelay) return with(context_.heard[want.feed], {});
   return with(context_.source_of(feed),
@@ -69,6 +80,17 @@ Tick Outlets::goal_of(const Pipeline& pipeline) const {
   return is_slow || pipeline.tick() < pipeline.needed_from ? 0 : pipeline.limit.load();
 }
 
+void Outlets::note_twin(ModuleId module, bool keeps_up) {
+  const Placement& placement = *view_.placement;
+  std::optional<std::uint8_t> turn;
+  if (keeps_up && std::ranges::count_if(placement.holders[module], &Holder::computes) > 1 &&
+      !context_.run->options.arms.pulls("no_turns", view_.saved))
+    turn = placement.computer(module, 0) == context_.self || placement.bound_for(module, 0) == context_.self ? 0 : 1;
+  if (context_.turns[module].load() == turn) return;
+  context_.turns[module] = turn;
+  moved();
+}
+
 void Outlets::expect(std::span<const std::shared_ptr<Pipeline>> pipelines) {
   for (const auto& pipeline : pipelines) {
     std::atomic<Tick>& bound_for = sharing_->bound_for[pipeline->module()];
@@ -95,6 +117,7 @@ void Outlets::add_subscriber(Audience& audience, Peer peer) const {
       }
     }
   }
+  subscriber.pacemaker = pacemaker_of(subscriber);
 }
 
 void Outlets::review_relaying() {

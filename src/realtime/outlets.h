@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/turns.h"
 #include "realtime/frame_sender.h"
 
 namespace myelin {
@@ -18,6 +19,8 @@ class Outlets {
   // A track has moved, and not by a compute thread.
   void moved() { context_.frames_left = true; }
 
+  // Whether the module's copy here may count on its twin's frames.
+  void note_twin(ModuleId module, bool keeps_up);
   // Says which modules are worth waiting for. Call it before waking threads.
   void expect(std::span<const std::shared_ptr<Pipeline>> pipelines);
 
@@ -34,6 +37,7 @@ class Outlets {
 
   TickContext& context_;
   const RunView& view_;
+  const std::vector<Tick> batches_in_turns_ = batches_in_turns(context_.run->wiring, context_.run->plan);
   std::map<Peer, std::map<FeedId, std::shared_ptr<Audience::Subscription>>> subscriptions_;
   std::set<Peer> congested_;
   std::set<Peer> asking_;

@@ -35,6 +35,12 @@ void Precedence::receive(NodeId from, const msg::Frames& frames, Nanos now) {
   if (frames.asks_how_far) to_tell_.try_emplace(from, false);
 }
 
+bool Precedence::goes_alone(ModuleId module, Nanos now) const {
+  const Standing& standing = standings_[module];
+  return now < standing.catches_up_until &&
+         (now >= standing.heard_at + kSilence || standing.ahead_by.value_or(0) < -kAskingGap);
+}
+
 double Precedence::surge(const Copy& copy) const {
   return surge_of(context_.run->plan, copy.module, copy.tick_cost);
 }

@@ -33,6 +33,8 @@ class Precedence {
   // 0 for all that go first. The others give way to those, and to each other in this order.
   std::uint32_t turn(ModuleId module) const { return standings_[module].turn; }
   bool gives_way(ModuleId module) const { return turn(module) > 0; }
+  // Whether this node's copy is catching up without the others.
+  bool goes_alone(ModuleId module, Nanos now) const;
 
  private:
   struct Standing {

@@ -92,6 +92,7 @@ Nanos Scheduler::poll_runners(Tick limit) {
   std::size_t count = 0;
   for (auto& [module, runner] : runners_) {
     inlets_.note_giving_way(module, precedence_.gives_way(module));
+    outlets_.note_twin(module, !precedence_.goes_alone(module, now_));
     wake = std::min(wake, runner.poll(limit, precedence_.turn(module), now_));
     if (!runner.pipeline()) continue;
     if (count == pipelines.size()) pipelines.emplace_back();
