@@ -5,7 +5,7 @@
 namespace myelin {
 
 Bytes Feed::encode(const Raster& raster) const {
-  if (kind == Kind::kLink) return encode_spikes(raster, width);
+  if (kind == Kind::kLink) return encode_link_spikes(raster, width);
   if (of_samples) return encode_samples(raster, width);
   return width == 0 ? encode_lists(raster) : encode_values(raster);
 }

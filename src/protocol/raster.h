@@ -51,7 +51,6 @@ class Raster {
 
  private:
   friend void decode_spikes(ByteView, Tick, Tick, NeuronId, Raster&);
-  friend Bytes encode_spikes(const Raster&, NeuronId);
 
   Tick from_;
   std::size_t dropped_ = 0;           // ticks at the front that are gone but not yet erased
@@ -69,7 +68,9 @@ std::size_t count_within(std::span<const NeuronId> fired, std::span<const Neuron
 
 // Ascending spikes below `width` in each tick, Elias-Fano coded: about 2 + log2(mean gap) bits a spike.
 Bytes encode_spikes(const Raster& spikes, NeuronId width);
-// Overwrites `spikes`. Throws DecodeError.
+// The same, or shorter if they all lie in a narrow range, as a link's do.
+Bytes encode_link_spikes(const Raster& spikes, NeuronId width);
+// Of either. Overwrites `spikes`. Throws DecodeError.
 void decode_spikes(ByteView bytes, Tick from, Tick to, NeuronId width, Raster& spikes);
 
 // Any number of values in each tick, after `bytes`.

@@ -45,7 +45,8 @@ TEST(FuzzDecoders, Spikes) {
       for (auto left = random.below(5); left > 0; --left) fired.insert(random.below(width));
       spikes.push(std::vector(fired.begin(), fired.end()));
     }
-    decode_spikes(mutate_bytes(encode_spikes(spikes, width), random), 0, ticks, width, spikes);
+    const auto encoder = random.chance(0.5) ? encode_spikes : encode_link_spikes;
+    decode_spikes(mutate_bytes(encoder(spikes, width), random), 0, ticks, width, spikes);
     ASSERT_EQ(spikes.to(), ticks);
     for (Tick tick = 0; tick < ticks; ++tick) {
       const auto fired = spikes.at(tick);

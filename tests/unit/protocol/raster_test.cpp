@@ -43,6 +43,26 @@ Rows decoded(ByteView bytes, Tick ticks, NeuronId width) {
   return rows_of(raster);
 }
 
+TEST(LinkSpikes, TakeOnlyTheBitsThatTheirRangeNeeds) {
+  constexpr NeuronId kWidth = 200'000;
+  for (const double chance : {0.004, 0.2, 1.0}) {
+    for (const NeuronId first : {0U, 130'000U, kWidth - 2000}) {
+      Rows rows = random_spikes(32, 2000, chance);
+      for (NeuronId& neuron : rows | std::views::join) neuron += first;
+      const Raster spikes = raster_of(7, rows);
+      const Bytes bytes = encode_link_spikes(spikes, kWidth);
+      EXPECT_EQ(decoded(bytes, 32, kWidth), rows);
+      EXPECT_LT(8.0 * (bytes.size() - 14) / spikes.count(), 2.1 - std::log2(chance));
+      EXPECT_THROW(decoded(bytes, 32, first + 1000), DecodeError);
+    }
+  }
+}
+
+TEST(LinkSpikes, AreNeverLongerThanOthers) {
+  for (const Rows& rows : {Rows{{}, {}}, Rows{{5}, {}}, random_spikes(2, 1000, 0.1)})
+    EXPECT_EQ(encode_link_spikes(raster_of(0, rows), 1000), encode_spikes(raster_of(0, rows), 1000));
+}
+
 TEST(Raster, RefusesATickThatItDoesNotHold) {
   const Raster raster = raster_of(10, {{1}, {}});
   EXPECT_THROW(raster.at(9), std::logic_error);
