@@ -99,7 +99,8 @@ constexpr WantedCheckpoints checkpoints_wanted(const CopyFacts& copy) {
   if (copy.runner != CopyFacts::Runner::kNone)
     return copy.far_behind ? WantedCheckpoints::kAnyNewer : WantedCheckpoints::kNone;
   // They would be a third of its traffic. A keeper goes on from its own after a resume.
-  if (copy.spare) return copy.lodged ? WantedCheckpoints::kOneInTwoChunks : WantedCheckpoints::kOneInThreeChunks;
+  if (copy.spare)
+    return copy.lodged ? WantedCheckpoints::kOneInTwoChunks : WantedCheckpoints::kOneInThreeChunks;
   // Moves and late twins have many made.
   if (copy.lodged) return WantedCheckpoints::kTwoInAChunk;
   return stays(copy.role) ? WantedCheckpoints::kAnyNewer : WantedCheckpoints::kOneInAChunk;

@@ -44,7 +44,8 @@ void Shipper::receive(NodeId from, const msg::Fetch& fetch) {
   const msg::Fetch before = std::exchange(asker.fetch, fetch);
   const bool promoted = fetch.in_reserve != before.in_reserve;
   if (promoted) asker.sent_until = 0;
-  if (promoted || (asker.transfer && asker.transfer->trickles && computes(from, fetch.module))) asker.transfer.reset();
+  if (promoted || (asker.transfer && asker.transfer->trickles && computes(from, fetch.module)))
+    asker.transfer.reset();
   const bool moved = promoted || fetch.from != before.from || fetch.reach != before.reach;
   if (moved) asker.in_vain_since = kNever;
   if (moved || !under_way) asker.waiting = true;
@@ -123,7 +124,8 @@ void Shipper::answer(NodeId to, Asker& asker, const Tail& tail, Tick confirmed) 
   if (!shipment) return;
   asker.in_vain_since = std::min(asker.in_vain_since, context_.now);
   asker.waiting = false;
-  if (!ends_with_large_checkpoint(*shipment, full)) return send(to, asker, asker.channel(), std::move(*shipment), tail);
+  if (!ends_with_large_checkpoint(*shipment, full))
+    return send(to, asker, asker.channel(), std::move(*shipment), tail);
 
   // Saving may be waiting for the blocks, so they go first, and go on between the pieces.
   if (!afresh || shipment->checkpoints.size() > 1) {
@@ -162,7 +164,8 @@ void Shipper::send(NodeId to, Asker& asker, Channel channel, msg::Shipment shipm
   }
   asker.sent_until = shipment.blocks.empty() ? 0 : std::min(shipment.blocks.back()->to(), tail.end());
   asker.sent_blocks_at = context_.now;
-  if (std::ranges::any_of(shipment.blocks, is_spilled)) return send_from_disk(to, asker, channel, std::move(shipment));
+  if (std::ranges::any_of(shipment.blocks, is_spilled))
+    return send_from_disk(to, asker, channel, std::move(shipment));
   if (bytes_in(shipment) <=
       (shipment.blocks.size() > kFewBlocks ? kMostEncodedOfALongTail : kMostEncodedBetweenTicks))
     return context_.send(to, std::move(shipment), channel);

@@ -21,7 +21,8 @@ double slack_of(Tick reach) { return std::max(static_cast<double>(reach) - kHopM
 // The least slack on the way from `start` to each module, where that is not ample.
 std::map<ModuleId, double> ways_from(const Wiring& wiring, ModuleId start) {
   std::map<ModuleId, double> ways{{start, 0}};
-  std::priority_queue<std::pair<double, ModuleId>, std::vector<std::pair<double, ModuleId>>, std::greater<>> open;
+  std::priority_queue<std::pair<double, ModuleId>, std::vector<std::pair<double, ModuleId>>, std::greater<>>
+      open;
   for (open.emplace(0, start); !open.empty();) {
     const auto [slack, module] = open.top();
     open.pop();
@@ -39,17 +40,21 @@ std::map<ModuleId, double> ways_from(const Wiring& wiring, ModuleId start) {
 
 }  // namespace
 
-std::vector<Tick> batches_in_turns(const Wiring& wiring, const Plan& plan) {
+std::vector<Tick> batches_in_turns(const Wiring& wiring, const Plan& plan, bool paced) {
   std::vector<Tick> batches(wiring.links.size());
-  if (plan.one_way_ms == 0 || plan.one_way_ms > kSlowestWayMs || plan.relayed || plan.one_sided) return batches;
+  // With no deadline and no network, modules gain more by running far ahead of each other.
+  const bool unhurried = !paced && plan.one_way_ms == 0;
+  if (unhurried || plan.one_way_ms > kSlowestWayMs || plan.relayed || plan.one_sided) return batches;
   const double heavy = heavy_cores(plan.work);
   for (ModuleId target = 0; target < wiring.modules.size(); ++target) {
     std::optional<std::map<ModuleId, double>> ways_back;
     for (const LinkId id : wiring.modules[target].incoming) {
       const Link& link = wiring.links[id];
-      if (link.reach < kTimetableTicks || (!plan.work.empty() && std::max(plan.work[link.source], plan.work[target]) >= heavy))
+      if (link.reach < kTimetableTicks ||
+          (!plan.work.empty() && std::max(plan.work[link.source], plan.work[target]) >= heavy))
         continue;
-      double slack = slack_of(link.reach) + (link.reach_back == 0 ? kAmpleSlackMs : slack_of(link.reach_back));
+      double slack =
+          slack_of(link.reach) + (link.reach_back == 0 ? kAmpleSlackMs : slack_of(link.reach_back));
       if (slack >= kTightSlackMs && slack_of(link.reach) < kAmpleSlackMs) {
         if (!ways_back) ways_back = ways_from(wiring, target);
         if (const auto way = ways_back->find(link.source); way != ways_back->end())

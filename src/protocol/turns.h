@@ -8,7 +8,7 @@
 namespace myelin {
 
 // By link: the ticks that each copy sends at a time, or 0 where both are to send at the same ticks.
-std::vector<Tick> batches_in_turns(const Wiring& wiring, const Plan& plan);
+std::vector<Tick> batches_in_turns(const Wiring& wiring, const Plan& plan, bool paced);
 
 // The end of the frame that begins at `first`. The second copy's ends lie halfway between the first's.
 constexpr Tick end_of_turn(Tick first, Tick batch, std::size_t slot) {

@@ -75,7 +75,8 @@ FrameSender::Readiness FrameSender::readiness(const Sharing& sharing,
   const auto is_awaited = [&](const auto& subscription) {
     const Feed& feed = feeds[subscription->feed];
     const Tick next = subscription->next;
-    if (!may_wait(subscription->cadence) || due_at(subscriber, *subscription, next) != departure) return false;
+    if (!may_wait(subscription->cadence) || due_at(subscriber, *subscription, next) != departure)
+      return false;
     const Track& source = subscription->source;
     return source.from() <= next && next <= source.to() && source.to() < departure &&
            departure <= sharing.bound_for[feed.source];

@@ -70,7 +70,8 @@ class FrameSender {
  private:
   enum class Readiness : std::uint8_t { kNotDue, kIncomplete, kReady };
 
-  Tick due_at(const Audience::Subscriber& subscriber, const Audience::Subscription& subscription, Tick first) const;
+  Tick due_at(const Audience::Subscriber& subscriber, const Audience::Subscription& subscription,
+              Tick first) const;
   Tick unsent(Peer peer, const Audience::Subscription& subscription) const;
   Readiness readiness(const Sharing& sharing, const Audience::Subscriber& subscriber) const;
   void send(const Audience::Subscriber& subscriber);

@@ -85,7 +85,9 @@ void Outlets::note_twin(ModuleId module, bool keeps_up) {
   std::optional<std::uint8_t> turn;
   if (keeps_up && std::ranges::count_if(placement.holders[module], &Holder::computes) > 1 &&
       !context_.run->options.arms.pulls("no_turns", view_.saved))
-    turn = placement.computer(module, 0) == context_.self || placement.bound_for(module, 0) == context_.self ? 0 : 1;
+    turn = placement.computer(module, 0) == context_.self || placement.bound_for(module, 0) == context_.self
+               ? 0
+               : 1;
   if (context_.turns[module].load() == turn) return;
   context_.turns[module] = turn;
   moved();

@@ -37,7 +37,8 @@ class Outlets {
 
   TickContext& context_;
   const RunView& view_;
-  const std::vector<Tick> batches_in_turns_ = batches_in_turns(context_.run->wiring, context_.run->plan);
+  const std::vector<Tick> batches_in_turns_ =
+      batches_in_turns(context_.run->wiring, context_.run->plan, context_.run->options.paced);
   std::map<Peer, std::map<FeedId, std::shared_ptr<Audience::Subscription>>> subscriptions_;
   std::set<Peer> congested_;
   std::set<Peer> asking_;

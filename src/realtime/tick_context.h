@@ -71,7 +71,8 @@ class TickContext {
   std::vector<Track> projected{run->wiring.modules.size()};
   std::vector<Track> actuated{run->model.actuators.size()};
 
-  // By module: the slot in which its copy here takes turns with its twin, unless it has to send all by itself.
+  // By module: the slot in which its copy here takes turns with its twin, unless it has to send all by
+  // itself.
   std::vector<std::atomic<std::optional<std::uint8_t>>> turns{run->wiring.modules.size()};
 
   // From Outlets to Inlets and back: what this node is asked to relay, or no longer, and which of it has

@@ -110,5 +110,75 @@ TEST(Timetable, ANeighbourThatStopsAndCatchesUpIsWaitedForOnceAndBriefly) {
   }
 }
 
+// The lab's links on ten pairs of nodes.
+class LabOfTwins : public Brains {
+ public:
+  LabOfTwins()
+      : Brains(std::make_shared<myelin::Setup>(brains_setup(1, 20)),
+               {.compute = 100 * kMicrosecond, .compute_threads = 3}) {
+    world.network().wires = {.delay = kMillisecond, .jitter = kMillisecond / 2, .datagram_bytes = 32 << 10};
+    world.network().on_send = [this](NodeId from, NodeId to, ByteView bytes) {
+      const Envelope envelope = decode_envelope(bytes);
+      const auto* message = std::get_if<msg::Frames>(&envelope.message);
+      if (message == nullptr || message->frames.empty() || message->frames[0].feed >= wiring.links.size())
+        return;
+      ++messages[{from, to}];
+      for (const Frame& frame : message->frames) ends[{frame.feed, from, to}].insert(frame.to);
+    };
+    client().commands().open(true);
+    EXPECT_TRUE(world.run_until([&] { return saved() > 100; }, 2 * kSecond));
+    messages.clear();
+    ends.clear();
+  }
+
+  const Wiring wiring{setup->model};
+  std::map<std::pair<NodeId, NodeId>, int> messages;
+  std::map<std::tuple<FeedId, NodeId, NodeId>, std::set<Tick>> ends;  // of frames
+};
+
+TEST(Turns, TwinsSendFewerMessagesAndSeldomAtTheSameTick) {
+  constexpr Tick kTicks = 600;
+  LabOfTwins run;
+  run.world.run_for(kTicks * kTickLength);
+  std::map<std::pair<NodeId, NodeId>, Tick> shortest;
+  for (const Link& link : run.wiring.links) {
+    Tick& reach =
+        shortest
+            .try_emplace({run.setup->plan.homes[link.source][0], run.setup->plan.homes[link.target][0]},
+                         kMaxTick)
+            .first->second;
+    reach = std::min(reach, link.reach);
+  }
+  int lines = 0;
+  for (LinkId id = 0; id < run.wiring.links.size(); ++id) {
+    const Link& link = run.wiring.links[id];
+    const Homes& senders = run.setup->plan.homes[link.source];
+    const NodeId to = run.setup->plan.homes[link.target][0];
+    if (senders[0] == to || link.reach < 7 || link.reach > 17 || shortest[{senders[0], to}] != link.reach)
+      continue;
+    ++lines;
+    // Two thirds of the reach at a time would take a fifth more, or over.
+    for (const NodeId from : senders)
+      EXPECT_NEAR((run.messages[{from, to}]), kTicks / (link.reach - 1), 3) << id;
+    std::vector<Tick> shared;
+    std::ranges::set_intersection(run.ends[{id, senders[0], to}], run.ends[{id, senders[1], to}],
+                                  std::back_inserter(shared));
+    EXPECT_LE(shared.size(), 2) << id;
+  }
+  EXPECT_GT(lines, 10);
+  EXPECT_EQ(run.view().progress().totals.overrun_ticks, 0);
+}
+
+TEST(Turns, NoTickIsLateWhenTwinsOnDifferentSidesMissTheirs) {
+  LabOfTwins run;
+  run.world[6].pause();
+  run.world[11].lose_power();
+  run.world.run_for(100 * kMillisecond);
+  run.world[6].resume();
+  const Tick begun = run.saved() + run.unsaved_ticks();
+  ASSERT_TRUE(run.world.run_until([&] { return run.saved() >= begun + 500; }, 5 * kSecond));
+  EXPECT_EQ(run.view().progress().totals.overrun_ticks, 0);
+}
+
 }  // namespace
 }  // namespace myelin::sim

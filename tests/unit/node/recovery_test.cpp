@@ -54,9 +54,11 @@ TEST(CopyRecovery, CheckpointsAreFetchedOnlyWhereTheySaveWork) {
       {{.runner = Runs::kReplaying, .far_behind = true}, WantedCheckpoints::kAnyNewer},
       {{.role = HolderRole::kSecondary, .runner = Runs::kNone}, WantedCheckpoints::kAnyNewer},
       {{.role = HolderRole::kExtra, .runner = Runs::kNone}, WantedCheckpoints::kOneInAChunk},
-      {{.role = HolderRole::kExtra, .runner = Runs::kNone, .spare = true}, WantedCheckpoints::kOneInThreeChunks},
+      {{.role = HolderRole::kExtra, .runner = Runs::kNone, .spare = true},
+       WantedCheckpoints::kOneInThreeChunks},
       {{.runner = Runs::kNone, .lodged = true, .spare = true}, WantedCheckpoints::kOneInTwoChunks},
-      {{.runner = Runs::kLive, .far_behind = true, .lodged = true, .spare = true}, WantedCheckpoints::kAnyNewer},
+      {{.runner = Runs::kLive, .far_behind = true, .lodged = true, .spare = true},
+       WantedCheckpoints::kAnyNewer},
       {{.role = HolderRole::kExtra, .runner = Runs::kNone, .blocks_first = true},
        WantedCheckpoints::kOnlyAfterTwoChunks},
   };

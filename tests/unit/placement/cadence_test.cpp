@@ -1,11 +1,13 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <array>
 #include <map>
 
 #include "model/limits.h"
+#include "model/load.h"
 #include "placement/problem.h"
-#include "protocol/batch.h"
+#include "protocol/turns.h"
 
 namespace myelin {
 namespace {
@@ -14,6 +16,46 @@ TEST(BatchTicks, NeverHoldBackWhatTheTargetNeedsNext) {
   for (Tick reach = 1; reach <= kMaxDelay + 1; ++reach) {
     EXPECT_GE(batch_ticks(reach), 1) << reach;
     EXPECT_LE(batch_ticks(reach), std::min(reach, kLongestBatch)) << reach;
+  }
+}
+
+// Each link's, in a ring with those delays.
+std::vector<Tick> turns_in_ring(const std::vector<int>& delays, const Plan& plan = {.one_way_ms = 1},
+                                bool paced = true) {
+  std::string text;
+  for (std::size_t module = 0; module < delays.size(); ++module) {
+    text += fmt::format(
+        "[[module]]\nname = 'm{0}'\npopulation = [{{name = 'p', size = 2, cell = 'IF_curr_exp'}}]\n"
+        "[[projection]]\nfrom = 'm{0}'\nto = 'm{1}'\nconnect = 'one_to_one'\nweight = 0.1\ndelay = {2}\n",
+        module, (module + 1) % delays.size(), delays[module]);
+  }
+  return batches_in_turns(Wiring(parse_model(text)), plan, paced);
+}
+
+TEST(Turns, AreAsLongAsTheLinksLoopsAllow) {
+  using Batches = std::vector<Tick>;
+  EXPECT_EQ(turns_in_ring({2, 2}), (Batches{0, 0}));
+  EXPECT_EQ(turns_in_ring({2, 2, 2}), (Batches{0, 0, 0}));
+  EXPECT_EQ(turns_in_ring({2, 3, 2}), (Batches{0, 2, 0}));
+  EXPECT_EQ(turns_in_ring({2, 4, 2}), (Batches{3, 3, 3}));
+  EXPECT_EQ(turns_in_ring({2, 3, 8, 1, 40}), (Batches{3, 3, 8, 0, kLongestBatch}));
+}
+
+TEST(Turns, AreNotTakenWhereTheyWouldSlowTheRun) {
+  const std::vector<Tick> none{0, 0};
+  EXPECT_EQ(turns_in_ring({8, 8}, {.one_way_ms = 10}), none);
+  EXPECT_EQ(turns_in_ring({8, 8}, {.one_way_ms = 1, .one_sided = true}), none);
+  EXPECT_EQ(turns_in_ring({8, 8}, {.work = {1, 3}, .one_way_ms = 1}), none);
+  EXPECT_EQ(turns_in_ring({8, 8}, {}, false), none);
+}
+
+TEST(Turns, EndWithinABatchAndBetweenTheTwins) {
+  for (Tick batch = 2; batch <= kLongestBatch; ++batch) {
+    for (Tick first = 0; first < 3 * batch; ++first) {
+      const std::array ends{end_of_turn(first, batch, 0), end_of_turn(first, batch, 1)};
+      for (const Tick end : ends) EXPECT_TRUE(end > first && end <= first + batch);
+      EXPECT_NEAR(2 * std::abs(ends[0] - ends[1]), batch, 1);
+    }
   }
 }
 
