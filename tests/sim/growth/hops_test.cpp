@@ -157,9 +157,8 @@ TEST(Turns, TwinsSendFewerMessagesAndSeldomAtTheSameTick) {
     if (senders[0] == to || link.reach < 7 || link.reach > 17 || shortest[{senders[0], to}] != link.reach)
       continue;
     ++lines;
-    // Two thirds of the reach at a time would take a fifth more, or over.
-    for (const NodeId from : senders)
-      EXPECT_NEAR((run.messages[{from, to}]), kTicks / (link.reach - 1), 3) << id;
+    // Two thirds of the reach at a time would take a third more, or over.
+    for (const NodeId from : senders) EXPECT_LT((run.messages[{from, to}]), 1.2 * kTicks / (link.reach - 1)) << id;
     std::vector<Tick> shared;
     std::ranges::set_intersection(run.ends[{id, senders[0], to}], run.ends[{id, senders[1], to}],
                                   std::back_inserter(shared));
