@@ -14,7 +14,7 @@ constexpr double kHopMs = 2.5;
 constexpr double kTightSlackMs = 3;
 constexpr double kAmpleSlackMs = 4;
 // On a slower network no link has ticks to spare.
-constexpr double kSlowestWayMs = kHopMs;
+constexpr double kSlowestWayMs = 2;
 
 double slack_of(Tick reach) { return std::max(static_cast<double>(reach) - kHopMs, 0.5); }
 
