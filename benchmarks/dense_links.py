@@ -16,7 +16,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from local_cluster import LocalCluster
-from many_nodes import private_mb
+from many_nodes import private_mb, slow_the_clock
 from program import add_program_option, count, machine
 
 
@@ -74,15 +74,12 @@ def main() -> None:
     parser.add_argument("--link-delay", type=float, default=0, help="in ms")
     add_program_option(parser)
     options = parser.parse_args()
-    library = Path(__file__).resolve().parents[1] / "build" / "tests" / "libslow_clock.so"
-    if not library.exists() or options.slower == 0 or not 0 < options.links < options.modules:
-        parser.error(f"it takes {library}, a divisor from 1, and fewer links than modules")
+    if not 0 < options.links < options.modules:
+        parser.error("it takes fewer links than modules")
+    slow_the_clock(parser, options.slower)
     print(machine(), flush=True)
     with tempfile.TemporaryDirectory(prefix="myelin-benchmark-") as scratch, ExitStack() as stack:
-        # Costs that are measured by this clock must not be remembered for other runs.
-        os.environ.update(
-            LD_PRELOAD=str(library), MYELIN_CLOCK_DIVISOR=str(options.slower), XDG_CACHE_HOME=scratch
-        )
+        os.environ["XDG_CACHE_HOME"] = scratch
         measure(options, Path(scratch), stack)
 
 

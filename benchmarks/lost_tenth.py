@@ -3,12 +3,14 @@
 
 A draw can be made good if each module keeps a holder or its reserve, and two members of the input log are
 left. Saving's pause is the longest that a reader of a module on surviving nodes gets nothing.
+With --slower, the programs get a slowed clock as in many_nodes.py, and all times are by that clock.
 """
 
 import argparse
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import tempfile
@@ -19,11 +21,19 @@ from itertools import pairwise
 from pathlib import Path
 
 from local_cluster import LocalCluster
-from many_nodes import ENDLESS, SENSOR, ring
+from many_nodes import ENDLESS, SENSOR, ring, slow_the_clock
 from program import BenchmarkError, Process, Program, add_program_option, count, machine
 
-WATCH_S = 8
+WATCH_S = 5
 PATIENCE_S = 60
+
+
+def slower() -> int:
+    return int(os.environ.get("MYELIN_CLOCK_DIVISOR", "1"))
+
+
+def now() -> float:
+    return time.monotonic() / slower()
 
 
 def longest_pause(reader: Process, strike: threading.Timer) -> float | None:
@@ -35,13 +45,13 @@ def longest_pause(reader: Process, strike: threading.Timer) -> float | None:
 
     def listen() -> None:
         for _ in lines:
-            arrivals.append(time.monotonic())
+            arrivals.append(now())
 
     threading.Thread(target=listen, daemon=True).start()
     strike.start()
     strike.join()
-    struck = time.monotonic()
-    while time.monotonic() < struck + 2 * WATCH_S and not (arrivals and arrivals[-1] > struck + WATCH_S):
+    struck = now()
+    while now() < struck + 2 * WATCH_S and not (arrivals and arrivals[-1] > struck + WATCH_S):
         time.sleep(0.1)
     if not arrivals or arrivals[-1] < struck + WATCH_S:
         return None
@@ -63,9 +73,9 @@ def draw(myelin: Program, nodes: int, age: int, seed: int, folder: Path, stack: 
     def ask(*arguments: object) -> subprocess.CompletedProcess[str]:
         return subprocess.run(myelin.command(*arguments), capture_output=True, text=True, check=False)
 
-    deadline = time.monotonic() + PATIENCE_S + age / 1000
+    deadline = now() + PATIENCE_S + age / 1000
     while ((status := json.loads(ask("status", run, "--json").stdout or "{}")).get("saved_ticks") or 0) < age:
-        if command.poll() is not None or time.monotonic() > deadline:
+        if command.poll() is not None or now() > deadline:
             raise BenchmarkError(Path(errors.name).read_text()[-2000:])
         time.sleep(1)
 
@@ -85,17 +95,19 @@ def draw(myelin: Program, nodes: int, age: int, seed: int, folder: Path, stack: 
 
     spared = next(index for index in range(nodes) if not {index, index ^ 1} & victims)
     follow = ("--follow", "--module", f"m{spared}", "--from", status["saved_ticks"])
-    pause = longest_pause(start("export", run, "spikes", *follow), threading.Timer(1, strike))
-    began = time.monotonic() - WATCH_S
+    pause = longest_pause(start("export", run, "spikes", *follow), threading.Timer(slower() / 2, strike))
+    began = now() - WATCH_S
+    blamed = set(re.findall(r"\bn(\d+) failed:", (run / "run.log").read_text())) - set(map(str, victims))
+    facts += f", {len(blamed)} others taken for failed"
     if pause is None:
         return f"{facts}; saves nothing for {2 * WATCH_S} s"
     for index in victims:
         cluster.destroy(index)
     while "good copy" in (check := ask("verify", run)).stdout + check.stderr:
-        if time.monotonic() > began + PATIENCE_S:
+        if now() > began + PATIENCE_S:
             return f"{facts}; pause {pause:.1f} s; not whole after {PATIENCE_S} s"
     helped = "this command recomputes" in (run / "run.log").read_text()
-    whole = f"verify ends with {check.returncode} after {time.monotonic() - began:.0f} s"
+    whole = f"verify ends with {check.returncode} after {now() - began:.0f} s"
     return f"{facts}; pause {pause:.1f} s; {whole}{', with the command' * helped}"
 
 
@@ -104,10 +116,13 @@ def main() -> None:
     parser.add_argument("--nodes", type=count, default=400, help="an even number from 10")
     parser.add_argument("--age", type=count, default=10_000, help="the saved ticks before the loss")
     parser.add_argument("--seeds", type=count, nargs="+", default=[1, 2, 3], help="one for each draw")
+    parser.add_argument("--slower", type=count, default=1, help="the clock's divisor")
     add_program_option(parser)
     options = parser.parse_args()
     if options.nodes < 10 or options.nodes % 2:
         parser.error("it takes an even number of nodes from 10")
+    if options.slower != 1:
+        slow_the_clock(parser, options.slower)
     print(machine(), flush=True)
     for seed in options.seeds:
         with tempfile.TemporaryDirectory(prefix="myelin-benchmark-") as scratch, ExitStack() as stack:

@@ -41,6 +41,14 @@ def ring(modules: int) -> str:
     return text
 
 
+def slow_the_clock(parser: argparse.ArgumentParser, divisor: int) -> None:
+    """For the programs that are started from now on. They need a cache of their own for what they measure."""
+    library = Path(__file__).resolve().parents[1] / "build" / "tests" / "libslow_clock.so"
+    if not library.exists() or divisor == 0:
+        parser.error(f"it takes {library}, and a divisor from 1")
+    os.environ.update(LD_PRELOAD=str(library), MYELIN_CLOCK_DIVISOR=str(divisor))
+
+
 def usage(pid: int) -> tuple[float, float]:
     """Its processor time in true seconds, and how often its threads have been given a core."""
     threads = [file.read_text().split() for file in Path(f"/proc/{pid}/task").glob("*/schedstat")]
@@ -174,14 +182,12 @@ def main() -> None:
     parser.add_argument("--paced", action="store_true", help="instead of waiting for a step in lock-step")
     add_program_option(parser)
     options = parser.parse_args()
-    library = Path(__file__).resolve().parents[1] / "build" / "tests" / "libslow_clock.so"
-    if not library.exists() or options.slower == 0 or any(nodes < 8 or nodes % 2 for nodes in options.nodes):
-        parser.error(f"it takes {library}, a divisor from 1, and even numbers of nodes from 8")
-    os.environ.update(LD_PRELOAD=str(library), MYELIN_CLOCK_DIVISOR=str(options.slower))
+    if any(nodes < 8 or nodes % 2 for nodes in options.nodes):
+        parser.error("it takes even numbers of nodes from 8")
+    slow_the_clock(parser, options.slower)
     print(machine(), flush=True)
     for nodes in options.nodes:
         with tempfile.TemporaryDirectory(prefix="myelin-benchmark-") as scratch, ExitStack() as stack:
-            # Costs that are measured by this clock must not be remembered for other runs.
             os.environ["XDG_CACHE_HOME"] = scratch
             Trial(options.myelin, nodes, options.slower, Path(scratch), stack).measure(options.paced)
 
