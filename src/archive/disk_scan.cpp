@@ -11,6 +11,7 @@
 #include "control/input_log/ledger.h"
 #include "control/stored_run.h"
 #include "protocol/list_file.h"
+#include "store/ancestors.h"
 #include "store/chunks.h"
 #include "store/file_numbers.h"
 #include "store/layout.h"
@@ -90,7 +91,10 @@ class DiskScan {
 
   // True if there were any.
   bool write_leftovers() {
-    if (setup_) mend_lineage(files_, *setup_);
+    if (setup_) {
+ mend_lineage(files_, *setup_);
+ mend_ancestors(files_, *setup_);
+}
     bool wrote = write_snapshots() || unmarked_end_.has_value();
     if (unmarked_end_) keep_commit_mark(files_, layout::input_log(run_), run_, *unmarked_end_);
     for (const auto& [stream, start] : leftovers_) {

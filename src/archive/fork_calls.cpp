@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "protocol/messages.h"
+#include "store/ancestors.h"
 #include "store/chunks.h"
 #include "store/layout.h"
 #include "store/log_segments.h"
@@ -125,10 +126,49 @@ ForkAnswer get_snapshots(Files& files, const Setup& setup, const GetSnapshots& r
   return answer;
 }
 
+std::vector<std::uint8_t> link_chunks(const std::function<Files&(Tick)>& from, Files& to, RunId fork, const ShareChunks& request) {
+  constexpr Tick kMostChunks = 1 << 24;
+  MYELIN_WELL_FORMED(request.from >= 0 && request.from % kChunkTicks == 0 && request.from <= request.to &&
+                     (request.to - request.from) / kChunkTicks <= kMostChunks && request.module != kLogStream);
+  Files::Links links;
+  std::vector<std::uint8_t> linked;
+  for (Tick start = request.from; start < request.to; start += kChunkTicks) {
+    Files& source = from(start);
+    const std::string path = layout::chunk(request.parent, request.module, start);
+    const RunId writer = writer_of(request.ancestors, fork, start);
+    // What the parent has inherited may be a copy with its own salt, as in a gathered run.
+    const auto fits = [&] { return writer == request.parent || is_chunk_by(source, path, writer, request.module, start); };
+    linked.push_back(!source.is_unsynced(path) && if_readable(fits) ? 1 : 0);
+    if (linked.back() != 0) links.emplace_back(source.location(path), layout::chunk(fork, request.module, start));
+  }
+  const std::vector<bool> made = to.link(links);
+  for (auto next = made.begin(); std::uint8_t& one : linked) one = one != 0 && *next++ ? 1 : 0;
+  return linked;
+}
+
+std::vector<std::uint8_t> share_chunks(Files& from, Files& to, RunId fork, const ShareChunks& request) {
+  note_ancestors(to, fork, request.ancestors);
+  const auto is_current = [&] {
+    if (!from.exists(layout::record(request.parent, request.module))) return false;
+    if (request.generation == 0) return true;
+    const std::optional<Setup> setup = read_setup(from, request.parent);
+    return setup && setup->generation == request.generation;
+  };
+  if (!if_readable(is_current)) return {};
+  return link_chunks([&](Tick /*start*/) -> Files& { return from; }, to, fork, request);
+}
+
 ForkAnswer serve(Files& files, RunId run, const ForkRequest& request, const TrustPage& trust) {
-  const auto store = [&](const auto& part) {
+  const auto check_is_new = [&] {
     if (run == 0 || files.exists(layout::setup(run)) || files.exists(layout::tombstone(run)))
       throw RunError("a run with that id has begun already");
+  };
+  const auto share = [&](const ShareChunks& chunks) {
+    check_is_new();
+    return ForkAnswer{.linked = share_chunks(files, files, run, chunks)};
+  };
+  const auto store = [&](const auto& part) {
+    check_is_new();
     put(files, run, part);
     return ForkAnswer{};
   };
@@ -144,7 +184,7 @@ ForkAnswer serve(Files& files, RunId run, const ForkRequest& request, const Trus
     std::visit([&](const auto& content) { restore(files, run, content); }, part.content);
     return ForkAnswer{};
   };
-  return std::visit(Overloaded{fetch, read, put_back, store}, request);
+  return std::visit(Overloaded{fetch, read, put_back, share, store}, request);
 }
 
 std::vector<ForkRequest> split_request(ForkRequest request) {

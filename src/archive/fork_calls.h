@@ -54,6 +54,18 @@ struct PutSnapshot {
   MYELIN_FIELDS(number, snapshot)
 };
 
+// Links those of a module's chunks that the disk has of the fork's parent. Like the above, it is refused
+// once the fork has begun.
+struct ShareChunks {
+  RunId parent = 0;
+  std::uint32_t generation = 0;  // the parent's. A disk that has missed it may have ticks that were given up
+  std::vector<Ancestor> ancestors;
+  ModuleId module = 0;
+  Tick from = 0;
+  Tick to = 0;
+  MYELIN_FIELDS(parent, generation, ancestors, module, from, to)
+};
+
 // Only for a run that the disk has a setup of: part of a module that a command has recomputed. A "page" may
 // be any of the module's files.
 struct Restore {
@@ -62,7 +74,7 @@ struct Restore {
   MYELIN_FIELDS(content)
 };
 
-using ForkRequest = std::variant<GetSnapshots, PutChunk, PutTail, PutLog, GetPage, PutPage, Restore>;
+using ForkRequest = std::variant<GetSnapshots, PutChunk, PutTail, PutLog, GetPage, PutPage, Restore, ShareChunks>;
 
 struct ForkAnswer {
   std::vector<Snapshot> snapshots;
@@ -70,13 +82,17 @@ struct ForkAnswer {
   Bytes page;                      // empty if the disk has no good copy
   std::string error;               // of a file that could not be read, and may be one of the snapshots
   bool abridged = false;  // their blocks may lack the values of probes and actuators, which the record has
-  MYELIN_FIELDS(snapshots, left_out, page, error, abridged)
+  std::vector<std::uint8_t> linked;  // by chunk: 1 if it is shared. Those past the end are not
+  MYELIN_FIELDS(snapshots, left_out, page, error, abridged, linked)
 };
 
 // All throw RunError. What is stored is durable on return.
 ForkAnswer get_snapshots(Files& files, const Setup& setup, const GetSnapshots& request,
                          const TrustPage& trust = {});
 ForkAnswer serve(Files& files, RunId run, const ForkRequest& request, const TrustPage& trust = {});
+// Both give ForkAnswer::linked. The second takes each chunk from another place, and notes no ancestors.
+std::vector<std::uint8_t> share_chunks(Files& from, Files& to, RunId fork, const ShareChunks& request);
+std::vector<std::uint8_t> link_chunks(const std::function<Files&(Tick)>& from, Files& to, RunId fork, const ShareChunks& request);
 // The same as requests of a few megabytes each, so that a node need not hold a whole chunk or tail.
 std::vector<ForkRequest> split_request(ForkRequest request);
 ForkRequest decode_request(ByteView request);

@@ -5,6 +5,7 @@
 #include "control/founding/giving_up.h"
 #include "control/founding/lineage.h"
 #include "control/stored_run.h"
+#include "store/ancestors.h"
 #include "store/chunks.h"
 #include "store/kept_tails.h"
 #include "store/layout.h"
@@ -17,14 +18,14 @@ namespace {
 
 using Kind = RepairUnit::Kind;
 
-bool is_intact(ByteView file, RunId run, const RepairUnit& unit) {
-  return unit.kind == Kind::kChunk ? is_whole_chunk(file, run, unit.stream, unit.position)
+bool is_intact(Files& files, ByteView file, RunId run, const RepairUnit& unit) {
+  return unit.kind == Kind::kChunk ? is_whole_chunk(files, file, run, unit.stream, unit.position)
                                    : is_module_file(file, run, unit.file());
 }
 
 std::optional<Bytes> read_intact(Files& files, RunId run, const RepairUnit& unit) {
   Bytes file = files.read_if_there(path_of(run, unit));
-  if (!is_intact(file, run, unit)) return std::nullopt;
+  if (!is_intact(files, file, run, unit)) return std::nullopt;
   return file;
 }
 
@@ -44,15 +45,15 @@ std::optional<Payload> pack_immutable(Files& files, RunId run, const RepairUnit&
   return checked ? std::optional(Payload::of_file(path, checked->bytes, checked->digest)) : std::nullopt;
 }
 
-Bytes mended(ByteView one, ByteView other, RunId run, const RepairUnit& unit) {
-  if (unit.kind == Kind::kChunk) return mend_chunk(one, other, run, unit.stream, unit.position);
+Bytes mended(Files& files, ByteView one, ByteView other, RunId run, const RepairUnit& unit) {
+  if (unit.kind == Kind::kChunk) return mend_chunk(files, one, other, run, unit.stream, unit.position);
   return unit.kind == Kind::kSnapshot ? mend_snapshot_file(one, other, run, unit.stream, unit.position)
                                       : mend_page_file(one, other, unit.file());
 }
 
 void install_scraps(Files& files, RunId run, const RepairUnit& unit, ByteView scraps) {
   const Bytes own = if_readable([&] { return files.read(path_of(run, unit)); });
-  if (const Bytes file = mended(own, scraps, run, unit); is_intact(file, run, unit))
+  if (const Bytes file = mended(files, own, scraps, run, unit); is_intact(files, file, run, unit))
     files.replace(path_of(run, unit), file);
 }
 
@@ -103,7 +104,10 @@ void install_setup(Files& files, RunId run, ByteView file) {
   MYELIN_WELL_FORMED(setup.id == run);
   const Reading own([&] { return read_setup(files, run); });
   const Setup* old = own.present();
-  if (old == nullptr) return replace_lost_setup(files, setup, file);
+  if (old == nullptr) {
+ replace_lost_setup(files, setup, file);
+ return mend_ancestors(files, setup);
+}
   if (old->generation >= setup.generation) return extend_roster(files, run, msg::Roster::of(setup));
   set_aside_what_was_given_up(files, *old, msg::Roster::of(setup));
   files.remove(layout::outcome(run));  // it may count entries that the new log does not have
@@ -160,7 +164,7 @@ void install(Files& files, RunId run, const RepairUnit& unit, ByteView file) {
     case Kind::kPage:
     case Kind::kKeptPage:
       if (unit.scraps) return install_scraps(files, run, unit, file);
-      MYELIN_WELL_FORMED(is_intact(file, run, unit));
+      MYELIN_WELL_FORMED(is_intact(files, file, run, unit));
       return files.replace(path_of(run, unit), file);
   }
 }
@@ -195,7 +199,7 @@ void install_chunks(Files& files, RunId run, const std::vector<RepairUnit>& chun
                     const std::vector<Bytes>& contents) {
   Files::Contents by_path;
   for (std::size_t index = 0; index < contents.size(); ++index) {
-    MYELIN_WELL_FORMED(is_intact(contents[index], run, chunks.at(index)));
+    MYELIN_WELL_FORMED(is_intact(files, contents[index], run, chunks.at(index)));
     by_path.emplace_back(path_of(run, chunks[index]), contents[index]);
   }
   files.replace_each(by_path);

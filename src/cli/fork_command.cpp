@@ -15,6 +15,7 @@
 #include "cli/split_option.h"
 #include "client/cluster/archive_survey.h"
 #include "client/cluster/key_file.h"
+#include "client/connection.h"
 #include "client/folder/archive_files.h"
 #include "client/reading/open_ticks.h"
 #include "client/reading/work_meter.h"
@@ -30,11 +31,14 @@
 #include "model/toml_field.h"
 #include "rover/inherited_drive.h"
 #include "rover/rover_files.h"
+#include "store/ancestors.h"
 
 namespace myelin {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Tick kLongPast = 16 * kChunkTicks;
 
 struct ForkArguments {
   fs::path parent;
@@ -94,7 +98,6 @@ class Parent {
   // Whether it has got there by recomputing in this process. That spares a scratch run its copy of a long
   // past, but a cluster computes a large brain sooner.
   bool reach(Tick at) {
-    constexpr Tick kLongPast = 16 * kChunkTicks;
     constexpr double kLongestMs = 20'000;
     const Setup& setup = *run_.setup();
     const Plan& plan = setup.plan;
@@ -118,14 +121,30 @@ class Parent {
     if (!snapshots_.empty()) machines.parts.clear();
     for (ModuleId part = 0; !snapshots_.empty() && part < model.part_count(); ++part)
       machines.parts.push_back(model.part(part));
+    // With a short past, a plan for the machines as they are now is worth the copying.
+    const bool stays = !run_.manifest().local && at_ - run_.setup()->options.first_tick >= kLongPast &&
+                       !machines.compute_nodes && machines.fill == Fill::kFitted && !machines.full;
     return {.forked_at = at_,
             .numerics = run_.setup()->numerics,
+            .ancestors = ancestors_of_fork(*run_.setup(), at_),
+ .replan = [this, stays](Setup& fork) { if (stays) stay_beside(fork); },
             .inherit = [this, planned](const Setup& fork, const NodeDisks& disks) {
-              inherit(fork, disks, past(), std::exchange(snapshots_, {}), planned);
+              inherit(fork, disks, past(), {run_.setup(), disks_}, std::exchange(snapshots_, {}), planned);
             }};
   }
 
  private:
+  void stay_beside(Setup& fork) const {
+    std::optional<Placement> placement;
+    std::vector<NodeSpec> nodes;
+    const auto is_known = [&](const ClusterView& view) {
+      if (view.progress().saved >= at_) std::tie(placement, nodes) = std::tie(view.placement(), view.specs());
+      return placement.has_value();
+    };
+    Connection(run_).wait_until(is_known, 2 * kSecond);
+    if (placement) plan_beside_parent(*run_.setup(), *placement, nodes, fork);
+  }
+
   ParentRecord past() {
     const Setup& setup = *run_.setup();
     const Tick ticks = (at_ - setup.options.first_tick) * static_cast<Tick>(setup.model.part_count());

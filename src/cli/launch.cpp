@@ -376,6 +376,7 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
   setup.options = run_options(setup.model, options, lineage.replayed != nullptr);
   setup.options.forked_at = lineage.forked_at;
   setup.options.edited = lineage.edited;
+  setup.options.ancestors = lineage.ancestors;
   setup.options.origin = lineage.replayed ? origin_of(lineage.replayed->setup()->options) : lineage.origin;
   setup.options.snapshots = snapshot_blocks(options, lineage.forked_at.value_or(options.first_tick));
   setup.model.parts.clear();
@@ -385,6 +386,7 @@ bool launch(Model model, std::string_view model_text, const LaunchOptions& optio
     warn_of_full_disks(setup, plan(setup, measure_model(setup.model, cluster), cluster, options));
   } else {
     share = plan_on_cluster(setup, cluster, options);
+    if (lineage.replan) lineage.replan(setup);
   }
   setup.label = label_for(options);
   const RunManifest manifest = manifest_for(setup, options, cluster, lineage.replayed);

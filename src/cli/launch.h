@@ -36,6 +36,9 @@ struct Lineage {
   std::uint32_t numerics = kNumericsVersion;  // unless it is a replay, which has its source's
   std::optional<ForkOrigin> origin;
   bool edited = false;  // as in RunOptions
+  std::vector<Ancestor> ancestors;  // likewise
+  // Of a fork on a cluster: may change its plan.
+  std::function<void(Setup&)> replan;
   // Of a fork: puts its past on these disks, once it is planned.
   std::function<void(const Setup&, const NodeDisks&)> inherit;
 };

@@ -64,36 +64,40 @@ class PastEnd {
   std::int64_t late_ = 0;
 };
 
+Tick start_of(const Snapshot& snapshot) { return round_down(snapshot.checkpoint->tick, kChunkTicks); }
+
 class PastWriter {
  public:
   PastWriter(const Setup& fork, const NodeDisks& disks, const ParentRecord& parent)
       : fork_(fork), disks_(disks), parent_(parent) {}
 
+  void share(const ParentDisks& kin, const std::vector<Snapshot>& snapshots) {
+    std::vector<Tick> ends(snapshots.size());
+    std::ranges::transform(snapshots, ends.begin(), start_of);
+    shared_ = share_chunks(fork_, disks_, kin, kept_, ends);
+  }
+
   // Chunk by chunk, since a parent with `--keep` may have to recompute them, for all modules together.
   void take_modules(std::span<const Snapshot> snapshots) {
-    const RunOptions& options = fork_.options;
-    const auto start_of = [](const Snapshot& one) { return round_down(one.checkpoint->tick, kChunkTicks); };
-    const Tick kept = kept_from(options, round_down(options.forked_at.value(), kBlockTicks));
-    Tick from = kept;
+    Tick from = kept_;
     Tick last = from - kChunkTicks;
     for (const Snapshot& snapshot : snapshots) {
-      from = std::min(from, std::max(start_of(snapshot) - kChunkTicks, options.first_tick));
+      from = std::min(from, std::max(start_of(snapshot) - kChunkTicks, fork_.options.first_tick));
       last = std::max(last, start_of(snapshot));
     }
-    std::vector<std::pair<ParentRecord::NextChunk, Digest>> streams;
-    streams.reserve(snapshots.size());
-    for (const Snapshot& snapshot : snapshots)
-      streams.emplace_back(parent_.read(snapshot.checkpoint->module, from, snapshot.checkpoint->tick), 0);
+    std::vector<std::pair<ParentRecord::NextChunk, Digest>> streams(snapshots.size());
     for (Tick chunk = from; chunk <= last; chunk += kChunkTicks) {
+      for (std::size_t index = 0; const Snapshot& snapshot : snapshots)
+        prepare(snapshot, chunk, streams[index++].first);
       for (std::size_t index = 0; const Snapshot& snapshot : snapshots) {
         auto& [next_chunk, previous] = streams[index++];
         if (chunk == start_of(snapshot)) take_tail(snapshot, next_chunk(), previous);
-        if (chunk >= start_of(snapshot)) continue;
+        if (chunk >= start_of(snapshot) || !next_chunk) continue;
         archive::PutChunk whole{snapshot.checkpoint->module, chunk, next_chunk()};
         previous = decode_record_block(whole.items.back()).digest;
-        const Homes& homes = fork_.plan.homes[whole.stream];
-        if (chunk >= kept)
-          options.archive_replicated ? store_in_archive(std::move(whole)) : store(homes, std::move(whole));
+        const Homes homes = lacking(whole.stream, chunk);
+        if (chunk >= kept_ && !homes.empty())
+          fork_.options.archive_replicated ? store_in_archive(std::move(whole)) : store(homes, std::move(whole));
       }
     }
   }
@@ -134,6 +138,18 @@ class PastWriter {
   }
 
  private:
+  Homes lacking(ModuleId module, Tick chunk) const { return shared_[module].lacking(fork_.plan.homes[module], chunk); }
+
+  // Leaves `next` empty if that chunk need not be read. The tail's first digest is in the one before it.
+  void prepare(const Snapshot& snapshot, Tick chunk, ParentRecord::NextChunk& next) const {
+    const Checkpoint& base = *snapshot.checkpoint;
+    if (chunk + kChunkTicks < start_of(snapshot) && lacking(base.module, chunk).empty()) {
+      next = nullptr;
+    } else if (!next) {
+      next = parent_.read(base.module, chunk, base.tick);
+    }
+  }
+
   // The past may be many times what the nodes' disks hold.
   void store_in_archive(archive::PutChunk chunk) {
     await_writes(kWritesAtOnce - 1);
@@ -157,14 +173,17 @@ class PastWriter {
   const Setup& fork_;
   const NodeDisks& disks_;
   const ParentRecord& parent_;
+  const Tick kept_ = kept_from(fork_.options, round_down(fork_.options.forked_at.value(), kBlockTicks));
+  std::vector<SharedChunks> shared_;  // by module
   std::deque<std::future<void>> writes_;
 };
 
 }  // namespace
 
 void inherit(const Setup& fork, const NodeDisks& disks, const ParentRecord& parent,
-             const std::vector<Snapshot>& snapshots, std::span<const entry::Seal> planned) {
+const ParentDisks& kin, const std::vector<Snapshot>& snapshots, std::span<const entry::Seal> planned) {
   PastWriter writer(fork, disks, parent);
+  writer.share(kin, snapshots);
   // Each open stream holds megabytes.
   const std::size_t at_once = fork.options.keep > 0 ? snapshots.size() : 1;
   for (std::size_t first = 0; first < snapshots.size(); first += at_once)

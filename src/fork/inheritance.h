@@ -3,15 +3,15 @@
 // input log's members may vote at once.
 #pragma once
 
-#include "fork/node_disk.h"
 #include "fork/parent_record.h"
+#include "fork/sharing.h"
 
 namespace myelin {
 
-// Copies the parent's record, samples and snapshots to the homes and members in the fork's plan. The log then
-// gets the `planned` interventions. Throws RunError.
+// Gives the parent's record, samples and snapshots to the homes and members in the fork's plan, and copies what
+// it cannot share with `kin`. The log then gets the `planned` interventions. Throws RunError.
 void inherit(const Setup& fork, const NodeDisks& disks, const ParentRecord& parent,
-             const std::vector<Snapshot>& snapshots, std::span<const entry::Seal> planned = {});
+             const ParentDisks& kin, const std::vector<Snapshot>& snapshots, std::span<const entry::Seal> planned = {});
 
 // How many accepted interventions are for tick `at` or a later one. A fork from there does not inherit them.
 std::uint64_t count_later_interventions(const Model& model, const ParentRecord& parent, Tick at);

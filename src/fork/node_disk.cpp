@@ -41,6 +41,7 @@ class StoredDisk final : public NodeDisk {
     return wanted != nullptr ? get_snapshots(*files_, *setup_, *wanted)
                              : archive::serve(*files_, run, request);
   }
+  Files* files() override { return files_.get(); }
 
  private:
   std::unique_ptr<Files> files_;
@@ -55,9 +56,14 @@ class NewDisk final : public NodeDisk {
     make_output_folder(data_);
     return archive::serve(*open_files(data_), run, request);
   }
+  Files* files() override {
+    make_output_folder(data_);
+    return files_.get();
+  }
 
  private:
   fs::path data_;
+  std::unique_ptr<Files> files_ = open_files(data_);
 };
 
 class ArchiveDisk final : public NodeDisk {

@@ -13,6 +13,8 @@ class NodeDisk {
   virtual ~NodeDisk() = default;
   // Blocks, and may be called from several threads. Throws RunError.
   virtual archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) = 0;
+  // Null unless this process has the folder itself.
+  virtual Files* files() { return nullptr; }
   // For calls that need not wait for each other.
   virtual std::launch launch() const { return std::launch::async; }
 };

@@ -12,6 +12,7 @@
 #include "control/founding/lineage.h"
 #include "engine/engine.h"
 #include "protocol/roster.h"
+#include "store/ancestors.h"
 #include "store/layout.h"
 #include "store/lean_recovery.h"
 #include "store/module_files.h"
@@ -68,6 +69,7 @@ bool must_stand_aside(const Setup& setup, const NodeIdentity& identity) {
 }
 
 Joined recover(Files& files, const NodeIdentity& identity, Setup setup, bool founding) {
+  mend_ancestors(files, setup);
   RecoveredLog log = recover_lean_log(files, setup, kLargeLogBytes, identity.most_log_bytes);
   const auto run = std::make_shared<const Blueprint>(std::move(setup));
   return {run, std::move(log), founding, founding ? Tenure() : Tenure(files, run)};

@@ -73,6 +73,12 @@ class Files {
     replace(to, read(from));
     remove(from);
   }
+  // Where a file is, as link() takes it. Empty if it cannot be linked.
+  virtual std::string location(const std::string& /*path*/) { return {}; }
+  // Gives files that never change a further name here, and says of each whether that worked, as it does not
+  // from another file system. Durable on return.
+  using Links = std::vector<std::pair<std::string, std::string>>;  // a location, and the new path
+  virtual std::vector<bool> link(const Links& links) { return std::vector<bool>(links.size()); }
   // A missing file is no error. A crash may bring the file back.
   virtual void remove(const std::string& path) = 0;
   // Likewise, with all that is in it.

@@ -12,6 +12,7 @@ ArchivePlace ArchivePlace::of(const Setup& setup) {
   if (options.archive.empty()) return {};
   ArchivePlace place{setup.id, fmt::format("{}/myelin-{:016x}", options.archive, setup.id),
                      options.archive_replicated};
+  place.ancestors = options.ancestors;
   const auto add = [&](std::uint32_t generation, Tick end) {
     const auto reached = std::ranges::upper_bound(options.snapshots, end) - options.snapshots.begin();
     place.histories.insert(place.histories.begin(), {generation, end, static_cast<std::uint32_t>(reached)});

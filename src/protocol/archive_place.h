@@ -20,7 +20,8 @@ struct ArchivePlace {
   std::string folder;              // the run's own; empty if it has no archive
   bool replicated = false;         // it counts as both copies, and not just one
   std::vector<History> histories;  // the oldest first
-  MYELIN_FIELDS(run, folder, replicated, histories)
+  std::vector<Ancestor> ancestors{};
+  MYELIN_FIELDS(run, folder, replicated, histories, ancestors)
   bool operator==(const ArchivePlace&) const = default;
 
   static ArchivePlace of(const Setup& setup);

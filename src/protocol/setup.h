@@ -33,6 +33,14 @@ struct ForkOrigin {
   MYELIN_FIELDS(tick, parent_id, parent, interventions_left_behind)
 };
 
+// A fork has that run's chunks, as the same files, up to `end`.
+struct Ancestor {
+  RunId run = 0;
+  Tick end = 0;
+  MYELIN_FIELDS(run, end)
+  bool operator==(const Ancestor&) const = default;
+};
+
 struct RunOptions {
   Tick first_tick = 0;  // a multiple of kChunkTicks
   Tick end = 0;         // until a stop or a resume moves it
@@ -67,10 +75,11 @@ struct RunOptions {
   Tick quiet_reserves_from = kMaxTick;
   Tick keep = 0;        // if not 0, the user's word that older ticks of the modules' record may be dropped
   bool edited = false;  // a fork that has no blocks of its parent: it computes its dormant ticks
+  std::vector<Ancestor> ancestors;  // the oldest first
   MYELIN_FIELDS(first_tick, end, copies, paced, lead, link_delay, link_jitter, sensor_modes, fan_out,
                 link_loss, lockstep, stay, snapshots, forked_at, unused, origin, page_bytes, sweep_step,
                 reserves, exact_end, also_unused, unasked_snapshots, random_moves, archive,
-                archive_replicated, arms, quiet_reserves_from, keep, edited)
+                archive_replicated, arms, quiet_reserves_from, keep, edited, ancestors)
   static constexpr std::size_t kFixedFields = 22;
 
   // How many of a finished chunk's two copies may be the archive's.

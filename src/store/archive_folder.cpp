@@ -1,5 +1,6 @@
 #include "store/archive_folder.h"
 
+#include "store/ancestors.h"
 #include "store/layout.h"
 
 namespace myelin {
@@ -10,15 +11,17 @@ class HistoryFiles final : public Files {
   using Path = const std::string&;
 
  public:
-  HistoryFiles(std::shared_ptr<Files> root, RunId run, std::uint32_t generation,
+  HistoryFiles(std::shared_ptr<Files> root, const ArchivePlace& place, std::uint32_t generation,
                std::shared_ptr<std::atomic<std::uint64_t>> calls)
       : root_(std::move(root)),
-        run_folder_(layout::run_folder(run)),
+        run_folder_(layout::run_folder(place.run)),
+        ancestors_folder_(layout::ancestors(place.run)),
+        ancestors_(ancestor_names(place.ancestors)),
         own_folder_(std::to_string(generation)),
         calls_(std::move(calls)) {}
 
-  bool exists(Path path) override { return root_->exists(locate(path)); }
-  std::vector<std::string> list(Path folder) override { return root_->list(locate(folder)); }
+  bool exists(Path path) override { return path == ancestors_folder_ ? !ancestors_.empty() : root_->exists(locate(path)); }
+  std::vector<std::string> list(Path folder) override { return folder == ancestors_folder_ ? ancestors_ : root_->list(locate(folder)); }
   Bytes read(Path path) override { return root_->read(locate(path)); }
   Bytes read_part(Path path, std::size_t offset, std::size_t size) override {
     return root_->read_part(locate(path), offset, size);
@@ -29,6 +32,12 @@ class HistoryFiles final : public Files {
   void sync(Path path) override { root_->sync(locate(path)); }
   void replace(Path path, ByteView bytes) override { root_->replace(locate(path), bytes); }
   void rename(Path from, Path to) override { root_->rename(locate(from), locate(to)); }
+  std::string location(Path path) override { return root_->location(locate(path)); }
+  std::vector<bool> link(const Links& links) override {
+    Links located = links;
+    for (auto& [from, path] : located) path = locate(path);
+    return root_->link(located);
+  }
   void remove(Path path) override { root_->remove(locate(path)); }
 
  private:
@@ -40,6 +49,8 @@ class HistoryFiles final : public Files {
 
   const std::shared_ptr<Files> root_;
   const std::string run_folder_;
+  const std::string ancestors_folder_;
+  const std::vector<std::string> ancestors_;  // whoever opens an archive knows them
   const std::string own_folder_;
   const std::shared_ptr<std::atomic<std::uint64_t>> calls_;
 };
@@ -51,7 +62,7 @@ ArchiveFolder::ArchiveFolder(ArchivePlace place, std::shared_ptr<Files> root,
     : place_(std::move(place)) {
   MYELIN_WELL_FORMED(!place_.histories.empty());
   for (const ArchivePlace::History& history : place_.histories)
-    histories_.push_back(std::make_unique<HistoryFiles>(root, place_.run, history.generation, calls));
+    histories_.push_back(std::make_unique<HistoryFiles>(root, place_, history.generation, calls));
 }
 
 Files& ArchiveFolder::of_chunk(Tick position) {

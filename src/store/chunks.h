@@ -34,10 +34,14 @@ class ChunkWriter {
   const std::shared_ptr<TemporaryFile>& file() const { return file_; }
 
  private:
+  const RunId run_;
+  const StreamId stream_;
+  const std::int64_t start_;
   const std::string path_;
   const std::shared_ptr<TemporaryFile> file_ = std::make_shared<TemporaryFile>(path_);
   const std::size_t most_buffered_;
   std::size_t lacking_;
+  Digest salt_ = 0;  // from the first item on
   Bytes buffer_;
 };
 
@@ -45,12 +49,15 @@ using VisitItem = std::function<void(ByteView)>;
 // Whether the file is there and whole. If not, what was visited counts for nothing. A large one is never all
 // in memory. Throws DiskError if it cannot be read.
 bool visit_chunk(Files& files, RunId run, StreamId stream, std::int64_t start, const VisitItem& visit);
-bool is_whole_chunk(ByteView file, RunId run, StreamId stream, std::int64_t start);
+// Whether it would be on that disk.
+bool is_whole_chunk(Files& files, ByteView file, RunId run, StreamId stream, std::int64_t start);
+// Whether the file at `path` begins like a chunk that `writer` wrote first. Throws DiskError.
+bool is_chunk_by(Files& files, const std::string& path, RunId writer, StreamId stream, std::int64_t start);
 // The same for the file at `path`, which is read a part at a time. Throws DiskError.
 std::optional<CheckedFile> check_chunk(Files& files, const std::string& path, RunId run, StreamId stream,
                                        std::int64_t start);
 // What two damaged copies make together, which may not be whole.
-Bytes mend_chunk(ByteView one, ByteView other, RunId run, StreamId stream, std::int64_t start);
+Bytes mend_chunk(Files& files, ByteView one, ByteView other, RunId run, StreamId stream, std::int64_t start);
 
 // The items from the one that holds `from` to the chunk's end, or as many as fill an answer. None if the
 // file is missing or damaged. Past the start of a file that fills several answers, only damage to the

@@ -23,6 +23,7 @@ inline std::string run_folder(RunId run) { return fmt::format("{:016x}", run); }
 inline std::string setup(RunId run) { return run_folder(run) + "/setup"; }
 inline std::string outcome(RunId run) { return run_folder(run) + "/outcome"; }
 inline std::string given_up(RunId run) { return run_folder(run) + "/given-up"; }
+inline std::string ancestors(RunId run) { return run_folder(run) + "/ancestors"; }
 inline std::string input_log(RunId run) { return run_folder(run) + "/input-log"; }
 inline std::string module_log(RunId run) { return run_folder(run) + "/module-log"; }
 inline std::string lists(RunId run) { return run_folder(run) + "/lists"; }

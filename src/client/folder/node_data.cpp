@@ -70,6 +70,12 @@ class CalledFiles final : public Files {
   void rename(Path from, Path to) override {
     caller_.to_its_end([&] { files_->rename(from, to); });
   }
+  std::string location(Path path) override { return files_->location(path); }
+  std::vector<bool> link(const Links& links) override {
+    std::vector<bool> linked;
+    caller_.to_its_end([&] { linked = files_->link(links); });
+    return linked;
+  }
   void remove(Path path) override {
     caller_.to_its_end([&] { files_->remove(path); });
   }

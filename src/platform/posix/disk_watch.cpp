@@ -73,6 +73,8 @@ class DiskWatch::WatchedFiles final : public Files {
   }
   bool is_unsynced(const std::string& path) override { return files_.is_unsynced(path); }
   void rename(const std::string& from, const std::string& to) override { timed()->rename(from, to); }
+  std::string location(const std::string& path) override { return files_.location(path); }
+  std::vector<bool> link(const Links& links) override { return timed()->link(links); }
   void remove(const std::string& path) override { timed()->remove(path); }
   void evict(const std::string& path) override { timed()->evict(path); }
   void remove_folder(const std::string& folder) override { timed()->remove_folder(folder); }

@@ -236,6 +236,26 @@ class PosixFiles final : public Files {
     sync_new_names({&to, 1});
   }
 
+  std::string location(const std::string& path) override { return locate(path); }
+
+  std::vector<bool> link(const Links& links) override {
+    std::vector<bool> linked;
+    std::vector<std::string> paths;
+    for (const auto& [from, path] : links) {
+      std::error_code error;
+      // A received folder may have a symbolic link in a file's place.
+      const bool is_plain = fs::is_regular_file(fs::symlink_status(from, error));
+      if (is_plain) {
+        make_folders_for(locate(path));
+        fs::create_hard_link(from, locate(path), error);
+      }
+      linked.push_back(is_plain && !error);
+      if (linked.back()) paths.push_back(path);
+    }
+    sync_new_names(paths);
+    return linked;
+  }
+
   void remove(const std::string& path) override {
     check_root();
     const fs::path file = locate(path);

@@ -4,6 +4,8 @@
 
 #include "placement/placement.h"
 #include "sim/cluster/violation.h"
+#include "store/ancestors.h"
+#include "store/layout.h"
 #include "unit/placement/assumed_costs.h"
 
 namespace myelin::sim {
@@ -95,6 +97,7 @@ Setup ForkLine::draw_fork(Tick at) {
   }
   RunOptions& options = fork.options;
   options.forked_at = at;
+  options.ancestors = ancestors_of_fork(*trial_->scenario().setup, at);
   options.end = at + (random_.chance(0.1) ? kChunkTicks : 0) + random_.spread(1, 2000);
   options.copies = random_.one_of({1, 2, 2});
   options.paced = random_.chance(0.6);
@@ -115,9 +118,15 @@ void ForkLine::fork() {
   disks.reserve(past.size());
   for (Disk& disk : past) disks.push_back(&disk);
 
+  const std::string parent_folder = layout::run_folder(scenario.setup->id);
   Tick at = 0;
   {
-    const ForkSource parent(scenario.setup, disks_but_one());
+    const std::vector<Files*> left = disks_but_one();
+    const ForkSource parent(scenario.setup, left);
+    // The fork's nodes are its parent's machines, and share the chunks that they have.
+    for (NodeId node = 0; node < past.size(); ++node) {
+      if (left[node] != nullptr) past[node].set_back(parent_folder, world()[node].files());
+    }
     require(parent.saved() == trial_->cluster().history().saved(), "saved ticks are lost with one machine");
     for (bool promised = random_.chance(0.2);; promised = true) {
       at = draw_tick(parent.saved(), promised);
@@ -135,6 +144,8 @@ void ForkLine::fork() {
   trial_.reset();
   trial_ = std::make_unique<Trial>(random_.next(), Mode::kStorm, std::move(scenario), Plant::kNone, tally_);
   for (NodeId node = 0; node < past.size(); ++node) {
+    tally_.counts["chunks shared"] += static_cast<std::int64_t>(past[node].links());
+    past[node].remove_folder(parent_folder);
     Disk synced = past[node].durable();
     for (const auto& [path, size] : synced.sizes()) world()[node].files().replace(path, synced.read(path));
   }

@@ -72,7 +72,7 @@ std::uint64_t ForkSource::interventions_from(Tick tick) const {
 bool ForkSource::bequeath(const Setup& fork, const std::vector<Files*>& disks) const {
   const Tick block = round_down(fork.options.forked_at.value(), kBlockTicks);
   const auto snapshots = find_snapshots(*setup_, node_disks(disks_), record_, block);
-  if (snapshots) inherit(fork, node_disks(disks), record_, *snapshots);
+  if (snapshots) inherit(fork, node_disks(disks), record_, {setup_, node_disks(disks_)}, *snapshots);
   return snapshots.has_value();
 }
 

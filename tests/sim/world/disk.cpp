@@ -116,6 +116,18 @@ void Disk::rename(const std::string& from, const std::string& to) {
   if (unreadable.erase(from) > 0) unreadable.insert(to);
 }
 
+// Later damage strikes only one of the names.
+std::vector<bool> Disk::link(const Links& links) {
+  std::vector<bool> linked;
+  for (const auto& [from, path] : links) {
+    linked.push_back(files_.contains(from) && !files_.contains(path));
+    if (!linked.back()) continue;
+    replace(path, Bytes(files_.at(from).bytes));
+    ++links_;
+  }
+  return linked;
+}
+
 void Disk::remove(const std::string& path) {
   if (interrupted_now(path)) throw Interrupted{};
   if (before_removal && files_.contains(path) && !is_temporary(path))

@@ -26,6 +26,8 @@ class Disk final : public Files {
   void sync(const std::string& path) override;
   void replace(const std::string& path, ByteView bytes) override;
   void rename(const std::string& from, const std::string& to) override;
+  std::string location(const std::string& path) override { return path; }
+  std::vector<bool> link(const Links& links) override;
   void remove(const std::string& path) override;
 
   // While full, an append writes some of its bytes and throws.
@@ -58,6 +60,7 @@ class Disk final : public Files {
   std::size_t temporary_files(Nanos since = 0) const;
   // When the oldest of a folder's larger files was first appended to; kNever without one.
   Nanos oldest(const std::string& folder, std::size_t ignored_bytes) const;
+  std::uint64_t links() const { return links_; }
   std::uint64_t syncs() const { return syncs_; }
 
  private:
@@ -85,6 +88,7 @@ class Disk final : public Files {
   int changes_left_ = -1;
   bool interrupted_ = false;
   std::uint64_t syncs_ = 0;
+  std::uint64_t links_ = 0;
 };
 
 }  // namespace myelin::sim

@@ -1,5 +1,6 @@
 #include "store/chunks.h"
 
+#include "store/ancestors.h"
 #include "store/chunk_store.h"
 #include "store/layout.h"
 #include "unit/protocol/lone_node.h"
@@ -21,6 +22,23 @@ class ChunksTest : public ::testing::Test, protected testing::LoneNode {
 
   const RunId run = context.run->id;
 };
+
+TEST_F(ChunksTest, OfAnAncestorCountOnlyUpToTheFork) {
+  const RunId fork = run + 1;
+  for (const Tick start : {Tick{0}, kChunkTicks}) {
+    write_chunk(files(), run, 0, start, chunk_items());
+    files().replace(layout::chunk(fork, 0, start), files().read(layout::chunk(run, 0, start)));
+  }
+  EXPECT_TRUE(read_chunk(files(), fork, 0, 0).empty());
+  write_chunk(files(), fork, 1, 0, chunk_items());
+  note_ancestors(files(), fork, std::vector<Ancestor>{{run, kChunkTicks}});
+  EXPECT_EQ(read_chunk(files(), fork, 0, 0), chunk_items());
+  EXPECT_TRUE(read_chunk(files(), fork, 0, kChunkTicks).empty());
+  // What the disk wrote without the note stays good, and from now on it writes the bytes that others have.
+  EXPECT_TRUE(check_chunk(files(), layout::chunk(fork, 1, 0), fork, 1, 0));
+  write_chunk(files(), fork, 0, 0, chunk_items());
+  EXPECT_EQ(files().read(layout::chunk(fork, 0, 0)), files().read(layout::chunk(run, 0, 0)));
+}
 
 TEST_F(ChunksTest, AreReadFromTheItemThatHoldsAPosition) {
   for (const StreamId stream : {StreamId{0}, kLogStream}) {
@@ -148,9 +166,9 @@ TEST_F(ChunksTest, TwoCopiesThatAreDamagedInDifferentPlacesMakeAWholeOne) {
     std::fill_n(one.begin() + static_cast<std::ptrdiff_t>(at), kHit, 0xEE);
     Bytes other = intact;
     other[at + 2 * kHit] ^= 1U;
-    ASSERT_EQ(mend_chunk(one, other, run, 0, 0), intact) << at;
-    ASSERT_EQ(mend_chunk(ByteView(intact).first(at + 2 * kHit), one, run, 0, 0), intact) << at;
-    ASSERT_FALSE(is_whole_chunk(mend_chunk(one, one, run, 0, 0), run, 0, 0)) << at;
+    ASSERT_EQ(mend_chunk(files(), one, other, run, 0, 0), intact) << at;
+    ASSERT_EQ(mend_chunk(files(), ByteView(intact).first(at + 2 * kHit), one, run, 0, 0), intact) << at;
+    ASSERT_FALSE(is_whole_chunk(files(), mend_chunk(files(), one, one, run, 0, 0), run, 0, 0)) << at;
   }
 }
 

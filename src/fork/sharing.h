@@ -1,0 +1,32 @@
+// A fork takes its parent's chunks without copying them, wherever both are on one file system. They are hard
+// links, so each run may delete, drop or replace its own, and the other keeps the file.
+#pragma once
+
+#include "fork/node_disk.h"
+
+namespace myelin {
+
+struct ParentDisks {
+  std::shared_ptr<const Setup> setup;  // null if nothing is to be shared
+  NodeDisks disks;
+};
+
+// What a module of the fork has got of the chunks from `from` on.
+struct SharedChunks {
+  Tick from = 0;
+  std::vector<std::array<bool, 2>> by_home;  // by chunk: that home needs no copy
+
+  // Those of the module's homes that do.
+  Homes lacking(const Homes& homes, Tick chunk) const;
+};
+
+// By module: its chunks from `from` to its entry in `ends`. Throws RunError.
+std::vector<SharedChunks> share_chunks(const Setup& fork, const NodeDisks& disks, const ParentDisks& parent,
+                                       Tick from, std::span<const Tick> ends);
+
+// Puts a fork's modules on the nodes that keep its parent's record, if it has them all. `nodes` are those that
+// `placement` counts by.
+void plan_beside_parent(const Setup& parent, const Placement& placement, std::span<const NodeSpec> nodes,
+                        Setup& fork);
+
+}  // namespace myelin
