@@ -43,6 +43,8 @@ bool same_inputs(const InputLog::Sensor& one, const InputLog::Sensor& other) {
 ForkLine::ForkLine(std::uint64_t seed, Tally& tally) : random_(seed ^ 0xf02cU), tally_(tally) {
   Scenario scenario = draw_scenario(seed, Mode::kStorm);
   Setup setup = *scenario.setup;
+  // Only a parent of several chunks has any to share.
+  if (seed / 10'000'000 == 8) setup.options.end += random_.between(2, 3) * kChunkTicks;
   draw_snapshots(setup.options);
   scenario.setup = std::make_shared<const Setup>(std::move(setup));
   trial_ = std::make_unique<Trial>(seed, Mode::kStorm, std::move(scenario), Plant::kNone, tally);
