@@ -92,9 +92,9 @@ class DiskScan {
   // True if there were any.
   bool write_leftovers() {
     if (setup_) {
- mend_lineage(files_, *setup_);
- mend_ancestors(files_, *setup_);
-}
+      mend_lineage(files_, *setup_);
+      mend_ancestors(files_, *setup_);
+    }
     bool wrote = write_snapshots() || unmarked_end_.has_value();
     if (unmarked_end_) keep_commit_mark(files_, layout::input_log(run_), run_, *unmarked_end_);
     for (const auto& [stream, start] : leftovers_) {

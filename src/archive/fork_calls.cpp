@@ -126,10 +126,12 @@ ForkAnswer get_snapshots(Files& files, const Setup& setup, const GetSnapshots& r
   return answer;
 }
 
-std::vector<std::uint8_t> link_chunks(const std::function<Files&(Tick)>& from, Files& to, RunId fork, const ShareChunks& request) {
+std::vector<std::uint8_t> link_chunks(const std::function<Files&(Tick)>& from, Files& to, RunId fork,
+                                      const ShareChunks& request) {
   constexpr Tick kMostChunks = 1 << 24;
   MYELIN_WELL_FORMED(request.from >= 0 && request.from % kChunkTicks == 0 && request.from <= request.to &&
-                     (request.to - request.from) / kChunkTicks <= kMostChunks && request.module != kLogStream);
+                     (request.to - request.from) / kChunkTicks <= kMostChunks &&
+                     request.module != kLogStream);
   Files::Links links;
   std::vector<std::uint8_t> linked;
   for (Tick start = request.from; start < request.to; start += kChunkTicks) {
@@ -137,9 +139,12 @@ std::vector<std::uint8_t> link_chunks(const std::function<Files&(Tick)>& from, F
     const std::string path = layout::chunk(request.parent, request.module, start);
     const RunId writer = writer_of(request.ancestors, fork, start);
     // What the parent has inherited may be a copy with its own salt, as in a gathered run.
-    const auto fits = [&] { return writer == request.parent || is_chunk_by(source, path, writer, request.module, start); };
+    const auto fits = [&] {
+      return writer == request.parent || is_chunk_by(source, path, writer, request.module, start);
+    };
     linked.push_back(!source.is_unsynced(path) && if_readable(fits) ? 1 : 0);
-    if (linked.back() != 0) links.emplace_back(source.location(path), layout::chunk(fork, request.module, start));
+    if (linked.back() != 0)
+      links.emplace_back(source.location(path), layout::chunk(fork, request.module, start));
   }
   const std::vector<bool> made = to.link(links);
   for (auto next = made.begin(); std::uint8_t& one : linked) one = one != 0 && *next++ ? 1 : 0;

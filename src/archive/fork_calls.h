@@ -74,7 +74,8 @@ struct Restore {
   MYELIN_FIELDS(content)
 };
 
-using ForkRequest = std::variant<GetSnapshots, PutChunk, PutTail, PutLog, GetPage, PutPage, Restore, ShareChunks>;
+using ForkRequest =
+    std::variant<GetSnapshots, PutChunk, PutTail, PutLog, GetPage, PutPage, Restore, ShareChunks>;
 
 struct ForkAnswer {
   std::vector<Snapshot> snapshots;
@@ -92,7 +93,8 @@ ForkAnswer get_snapshots(Files& files, const Setup& setup, const GetSnapshots& r
 ForkAnswer serve(Files& files, RunId run, const ForkRequest& request, const TrustPage& trust = {});
 // Both give ForkAnswer::linked. The second takes each chunk from another place, and notes no ancestors.
 std::vector<std::uint8_t> share_chunks(Files& from, Files& to, RunId fork, const ShareChunks& request);
-std::vector<std::uint8_t> link_chunks(const std::function<Files&(Tick)>& from, Files& to, RunId fork, const ShareChunks& request);
+std::vector<std::uint8_t> link_chunks(const std::function<Files&(Tick)>& from, Files& to, RunId fork,
+                                      const ShareChunks& request);
 // The same as requests of a few megabytes each, so that a node need not hold a whole chunk or tail.
 std::vector<ForkRequest> split_request(ForkRequest request);
 ForkRequest decode_request(ByteView request);

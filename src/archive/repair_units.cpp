@@ -105,9 +105,9 @@ void install_setup(Files& files, RunId run, ByteView file) {
   const Reading own([&] { return read_setup(files, run); });
   const Setup* old = own.present();
   if (old == nullptr) {
- replace_lost_setup(files, setup, file);
- return mend_ancestors(files, setup);
-}
+    replace_lost_setup(files, setup, file);
+    return mend_ancestors(files, setup);
+  }
   if (old->generation >= setup.generation) return extend_roster(files, run, msg::Roster::of(setup));
   set_aside_what_was_given_up(files, *old, msg::Roster::of(setup));
   files.remove(layout::outcome(run));  // it may count entries that the new log does not have

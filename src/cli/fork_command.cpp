@@ -127,10 +127,15 @@ class Parent {
     return {.forked_at = at_,
             .numerics = run_.setup()->numerics,
             .ancestors = ancestors_of_fork(*run_.setup(), at_),
- .replan = [this, stays](Setup& fork) { if (stays) stay_beside(fork); },
-            .inherit = [this, planned](const Setup& fork, const NodeDisks& disks) {
-              inherit(fork, disks, past(), {run_.setup(), disks_}, std::exchange(snapshots_, {}), planned);
-            }};
+            .replan =
+                [this, stays](Setup& fork) {
+                  if (stays) stay_beside(fork);
+                },
+            .inherit =
+                [this, planned](const Setup& fork, const NodeDisks& disks) {
+                  inherit(fork, disks, past(), {run_.setup(), disks_}, std::exchange(snapshots_, {}),
+                          planned);
+                }};
   }
 
  private:

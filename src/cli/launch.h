@@ -35,7 +35,7 @@ struct Lineage {
   std::optional<Tick> forked_at;
   std::uint32_t numerics = kNumericsVersion;  // unless it is a replay, which has its source's
   std::optional<ForkOrigin> origin;
-  bool edited = false;  // as in RunOptions
+  bool edited = false;              // as in RunOptions
   std::vector<Ancestor> ancestors;  // likewise
   // Of a fork on a cluster: may change its plan.
   std::function<void(Setup&)> replan;

@@ -97,7 +97,8 @@ class PastWriter {
         previous = decode_record_block(whole.items.back()).digest;
         const Homes homes = lacking(whole.stream, chunk);
         if (chunk >= kept_ && !homes.empty())
-          fork_.options.archive_replicated ? store_in_archive(std::move(whole)) : store(homes, std::move(whole));
+          fork_.options.archive_replicated ? store_in_archive(std::move(whole))
+                                           : store(homes, std::move(whole));
       }
     }
   }
@@ -138,7 +139,9 @@ class PastWriter {
   }
 
  private:
-  Homes lacking(ModuleId module, Tick chunk) const { return shared_[module].lacking(fork_.plan.homes[module], chunk); }
+  Homes lacking(ModuleId module, Tick chunk) const {
+    return shared_[module].lacking(fork_.plan.homes[module], chunk);
+  }
 
   // Leaves `next` empty if that chunk need not be read. The tail's first digest is in the one before it.
   void prepare(const Snapshot& snapshot, Tick chunk, ParentRecord::NextChunk& next) const {
@@ -180,8 +183,8 @@ class PastWriter {
 
 }  // namespace
 
-void inherit(const Setup& fork, const NodeDisks& disks, const ParentRecord& parent,
-const ParentDisks& kin, const std::vector<Snapshot>& snapshots, std::span<const entry::Seal> planned) {
+void inherit(const Setup& fork, const NodeDisks& disks, const ParentRecord& parent, const ParentDisks& kin,
+             const std::vector<Snapshot>& snapshots, std::span<const entry::Seal> planned) {
   PastWriter writer(fork, disks, parent);
   writer.share(kin, snapshots);
   // Each open stream holds megabytes.

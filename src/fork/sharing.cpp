@@ -57,8 +57,9 @@ class ModuleSharing {
         return source->exists(layout::chunk(request_.parent, request_.module, chunk));
       };
       const auto keeps_record = [&] {
-        return !parent_.setup->options.archive.empty() ? source->exists(layout::record(request_.parent, request_.module))
-                                                       : has(request_.to - kChunkTicks);
+        return !parent_.setup->options.archive.empty()
+                   ? source->exists(layout::record(request_.parent, request_.module))
+                   : has(request_.to - kChunkTicks);
       };
       if (source != nullptr && if_readable(keeps_record))
         return archive::share_chunks(*source, *target, fork_.id, request_);
@@ -93,10 +94,12 @@ std::vector<SharedChunks> share_chunks(const Setup& fork, const NodeDisks& disks
   const auto await = [&](std::size_t left) {
     for (; sharing.size() > left; sharing.pop_front()) shared.push_back(sharing.front().get());
   };
-  for (ModuleId module = 0; parent.setup && !fork.options.ancestors.empty() && module < ends.size(); ++module) {
+  for (ModuleId module = 0; parent.setup && !fork.options.ancestors.empty() && module < ends.size();
+       ++module) {
     await(kModulesAtOnce - 1);
-    sharing.push_back(std::async(disks[fork.plan.homes[module][0]]->launch(), &ModuleSharing::share,
-                                 ModuleSharing(fork, disks, parent, module, from, std::max(from, ends[module]))));
+    sharing.push_back(
+        std::async(disks[fork.plan.homes[module][0]]->launch(), &ModuleSharing::share,
+                   ModuleSharing(fork, disks, parent, module, from, std::max(from, ends[module]))));
   }
   await(0);
   shared.resize(ends.size());
@@ -124,8 +127,7 @@ void plan_beside_parent(const Setup& parent, const Placement& placement, std::sp
       return;
   }
   renumbering.apply(plan.members);
-  if (!std::ranges::all_of(plan.members, is_there))
-    plan.members = fork.plan.members;
+  if (!std::ranges::all_of(plan.members, is_there)) plan.members = fork.plan.members;
   fork.plan = std::move(plan);
 }
 

@@ -24,8 +24,8 @@ struct SharedChunks {
 std::vector<SharedChunks> share_chunks(const Setup& fork, const NodeDisks& disks, const ParentDisks& parent,
                                        Tick from, std::span<const Tick> ends);
 
-// Puts a fork's modules on the nodes that keep its parent's record, if it has them all. `nodes` are those that
-// `placement` counts by.
+// Puts a fork's modules on the nodes that keep its parent's record, if it has them all. `nodes` are those
+// that `placement` counts by.
 void plan_beside_parent(const Setup& parent, const Placement& placement, std::span<const NodeSpec> nodes,
                         Setup& fork);
 

@@ -20,8 +20,12 @@ class HistoryFiles final : public Files {
         own_folder_(std::to_string(generation)),
         calls_(std::move(calls)) {}
 
-  bool exists(Path path) override { return path == ancestors_folder_ ? !ancestors_.empty() : root_->exists(locate(path)); }
-  std::vector<std::string> list(Path folder) override { return folder == ancestors_folder_ ? ancestors_ : root_->list(locate(folder)); }
+  bool exists(Path path) override {
+    return path == ancestors_folder_ ? !ancestors_.empty() : root_->exists(locate(path));
+  }
+  std::vector<std::string> list(Path folder) override {
+    return folder == ancestors_folder_ ? ancestors_ : root_->list(locate(folder));
+  }
   Bytes read(Path path) override { return root_->read(locate(path)); }
   Bytes read_part(Path path, std::size_t offset, std::size_t size) override {
     return root_->read_part(locate(path), offset, size);

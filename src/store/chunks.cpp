@@ -49,7 +49,8 @@ std::vector<ByteView> items_in(Files& files, ByteView file, RunId run, StreamId 
 // A node has no room for a large chunk beside its tail, so that is read in pieces.
 constexpr std::size_t kPieceBytes = kAnswerBytesOverNetwork;
 
-bool is_whole_by_pieces(Files& files, const std::string& path, Digest salt, StreamId stream, const VisitItem& visit) {
+bool is_whole_by_pieces(Files& files, const std::string& path, Digest salt, StreamId stream,
+                        const VisitItem& visit) {
   std::size_t offset = file_header(FileKind::kChunk, salt).size();
   if (!scan_records(files.read_part(path, 0, offset), FileKind::kChunk, salt).whole) return false;
   for (std::size_t items = 0, wanted = kPieceBytes;;) {
@@ -68,7 +69,8 @@ bool is_whole_by_pieces(Files& files, const std::string& path, Digest salt, Stre
 }
 
 // Reading it all for each answer would take the square of its length.
-std::vector<Bytes> read_middle(Files& files, const std::string& path, Digest salt, std::size_t first, std::size_t answer_bytes, StreamId stream) {
+std::vector<Bytes> read_middle(Files& files, const std::string& path, Digest salt, std::size_t first,
+                               std::size_t answer_bytes, StreamId stream) {
   std::vector<Bytes> items;
   std::size_t offset = file_header(FileKind::kChunk, salt).size();
   // Small items share a read, and of large ones that are not asked for only the headers are read.
@@ -125,7 +127,8 @@ void frame_chunk(Files& files, RunId run, StreamId stream, std::int64_t start, s
 
 bool visit_chunk(Files& files, RunId run, StreamId stream, std::int64_t start, const VisitItem& visit) {
   const std::string path = layout::chunk(run, stream, start);
-  if (std::cmp_greater(files.size(path), kPieceBytes)) return is_whole_by_pieces(files, path, salt_at(files, path, run, stream, start), stream, visit);
+  if (std::cmp_greater(files.size(path), kPieceBytes))
+    return is_whole_by_pieces(files, path, salt_at(files, path, run, stream, start), stream, visit);
   const Bytes file = files.read_if_there(path);
   const std::vector<ByteView> items = items_in(files, file, run, stream, start);
   std::ranges::for_each(items, visit);
@@ -137,27 +140,30 @@ bool is_whole_chunk(Files& files, ByteView file, RunId run, StreamId stream, std
 }
 
 bool is_chunk_by(Files& files, const std::string& path, RunId writer, StreamId stream, std::int64_t start) {
-  return files.exists(path) && has_salt(files.read_part(path, 0, kFileHeaderBytes), salt_by(writer, stream, start));
+  return files.exists(path) &&
+         has_salt(files.read_part(path, 0, kFileHeaderBytes), salt_by(writer, stream, start));
 }
 
 std::optional<CheckedFile> check_chunk(Files& files, const std::string& path, RunId run, StreamId stream,
                                        std::int64_t start) {
-  const auto checked =
-      check_records(files, path, FileKind::kChunk, salt_at(files, path, run, stream, start));
+  const auto checked = check_records(files, path, FileKind::kChunk, salt_at(files, path, run, stream, start));
   return checked && checked->records == items_per_chunk(stream) ? checked : std::nullopt;
 }
 
 ChunkWriter::ChunkWriter(RunId run, StreamId stream, std::int64_t start, std::size_t most_buffered)
-    : run_(run), stream_(stream), start_(start), path_(layout::chunk(run, stream, start)),
+    : run_(run),
+      stream_(stream),
+      start_(start),
+      path_(layout::chunk(run, stream, start)),
       most_buffered_(most_buffered),
       lacking_(items_per_chunk(stream)) {}
 
 void ChunkWriter::add(Files& files, ByteView item) {
   MYELIN_CHECK(lacking_ > 0);
   if (lacking_ == items_per_chunk(stream_)) {
- salt_ = salt_to_write(files, run_, stream_, start_);
- buffer_ = file_header(FileKind::kChunk, salt_);
-}
+    salt_ = salt_to_write(files, run_, stream_, start_);
+    buffer_ = file_header(FileKind::kChunk, salt_);
+  }
   append_record(buffer_, item, salt_);
   const bool last = --lacking_ == 0;
   if (last && file_->is_unused()) return files.replace(path_, buffer_);
@@ -168,7 +174,8 @@ void ChunkWriter::add(Files& files, ByteView item) {
 }
 
 Bytes mend_chunk(Files& files, ByteView one, ByteView other, RunId run, StreamId stream, std::int64_t start) {
-  return mend_records(one, other, FileKind::kChunk, salt_of(files, one.empty() ? other : one, run, stream, start));
+  return mend_records(one, other, FileKind::kChunk,
+                      salt_of(files, one.empty() ? other : one, run, stream, start));
 }
 
 void write_chunk(Files& files, RunId run, StreamId stream, std::int64_t start,

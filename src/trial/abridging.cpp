@@ -20,8 +20,9 @@ constexpr double kFewestKept = 20'000;
 double building_work(const Model& model, const ModuleWiring& wired) {
   constexpr double kShuffledWork = 3;
   constexpr double kStoredWork = 8;
-  constexpr double kLearningWork = 24;  // with the ticks that go before the timed ones
-  double work = 0;
+  constexpr double kLearningWork = 24;        // with the ticks that go before the timed ones
+  constexpr double kProjectionWork = 10'000;  // whatever its size
+  double work = kProjectionWork * static_cast<double>(wired.projections.size());
   for (const std::uint32_t index : wired.projections) {
     const Projection& projection = model.projections[index];
     if (projection.convolution) continue;

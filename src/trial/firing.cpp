@@ -6,6 +6,7 @@
 
 #include "engine/lockstep.h"
 #include "trial/miniature.h"
+#include "trial/sampling.h"
 #include "trial/size.h"
 #include "trial/timeline.h"
 #include "trial/volleys.h"
@@ -150,7 +151,7 @@ class MiniatureRun {
     scale_ = scale_for(model, ticks_);
     windows_.back().ticks += round_up(ticks_, kStretchTicks) - ticks_;
     ticks_ = round_up(ticks_, kStretchTicks);
-    small_ = shrink(model, segments, std::vector(model.modules.size(), scale_));
+    small_ = shrink(model, segments, std::vector(model.modules.size(), scale_), sample_projections(model));
   }
 
   Firing observe() {

@@ -38,10 +38,13 @@ class Shrinker {
     }
   }
 
-  Miniature shrink() && {
+  Miniature shrink(const std::vector<double>& factors) && {
     small_.model.seed = model_.seed;
     for (ModuleId module = 0; module < model_.modules.size(); ++module) add_module(module);
-    for (const Projection& projection : model_.projections) add_projection(projection);
+    for (std::size_t index = 0; index < model_.projections.size(); ++index) {
+      const double factor = factors.empty() ? 1 : factors[index];
+      if (factor > 0) add_projection(model_.projections[index], factor);
+    }
     for (Stimulus stimulus : model_.stimuli) {
       stimulus.to = cover(stimulus.to);
       small_.model.stimuli.push_back(std::move(stimulus));
@@ -181,11 +184,11 @@ class Shrinker {
       plasticity.own = std::make_shared<equations::OwnSynapse>(with_learning(*plasticity.own, false));
   }
 
-  void add_projection(const Projection& projection) {
+  void add_projection(const Projection& projection, double factor) {
     std::vector<Projection>& added = small_.model.projections.edit();
     Projection small = projection;
     if (small.plasticity && small.plasticity->modulator) quieten(*small.plasticity, projection.to);
-    if (scales_[projection.from.module] == 1 && scales_[projection.to.module] == 1)
+    if (factor == 1 && scales_[projection.from.module] == 1 && scales_[projection.to.module] == 1)
       return added.push_back(std::move(small));
     small.to = cover(projection.to);
     if (projection.rule == Rule::kList) {
@@ -193,7 +196,7 @@ class Shrinker {
       small.list = shrink_list(projection, small.from);
       return added.push_back(std::move(small));
     }
-    if (!projection.convolution) return add_drawn(projection, small, projection.synapses());
+    if (!projection.convolution) return add_drawn(projection, small, factor * projection.synapses());
     // Stand-ins lie on no grid, so they draw as many inputs of each sign.
     const std::vector<float> kernel = std::exchange(small.convolution, {}).value().kernel;
     const auto all = static_cast<double>(kernel.size() - std::ranges::count(kernel, 0.0F));
@@ -212,9 +215,9 @@ class Shrinker {
 
   void add_drawn(const Projection& projection, const Projection& small, double synapses) {
     const std::vector<Sources> runs = sources_of(projection.from);
-    const bool exact =
-        runs.size() == 1 && (projection.rule == Rule::kFixedIndegree || projection.rule == Rule::kOneToOne ||
-                             projection.rule == Rule::kAllToAll);
+    const bool exact = synapses == projection.synapses() && runs.size() == 1 &&
+                       (projection.rule == Rule::kFixedIndegree || projection.rule == Rule::kOneToOne ||
+                        projection.rule == Rule::kAllToAll);
     const double share = synapses / projection.to.size() / projection.from.size();
     const Group from = cover(projection.from);
     for (const Sources& run : runs) {
@@ -232,8 +235,9 @@ class Shrinker {
 
 }  // namespace
 
-Miniature shrink(const Model& model, const Segments& segments, const std::vector<double>& scales) {
-  return Shrinker(model, segments, scales).shrink();
+Miniature shrink(const Model& model, const Segments& segments, const std::vector<double>& scales,
+                 const std::vector<double>& factors) {
+  return Shrinker(model, segments, scales).shrink(factors);
 }
 
 }  // namespace myelin::trial

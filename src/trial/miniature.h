@@ -10,7 +10,9 @@ struct Miniature {
   std::vector<NeuronRange> neurons;  // that stand for each segment of the original
 };
 
-// `scales` are the shares of their neurons that modules keep. Small segments keep more.
-Miniature shrink(const Model& model, const Segments& segments, const std::vector<double>& scales);
+// `scales` are the shares of their neurons that modules keep. Small segments keep more. Any `factors` are
+// those of sample_projections().
+Miniature shrink(const Model& model, const Segments& segments, const std::vector<double>& scales,
+                 const std::vector<double>& factors = {});
 
 }  // namespace myelin::trial

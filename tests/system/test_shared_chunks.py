@@ -60,7 +60,9 @@ def test_a_parents_chunk_from_after_the_fork_does_not_pass_for_the_forks(myelin,
     fork(myelin, "parent", "child", "--seed", 5, at=2 * CHUNK + 500, ticks=4 * CHUNK + 500)
     for own in files(myelin, "child"):
         if own.name == "00000002":
-            shutil.copy(next(myelin.folder.glob(f"parent/nodes/*/*/record/{own.parts[-3]}/*/{own.name}")), own)
+            shutil.copy(
+                next(myelin.folder.glob(f"parent/nodes/*/*/record/{own.parts[-3]}/*/{own.name}")), own
+            )
     assert "no good copy" in myelin("verify", "child", status=1).stdout
 
 

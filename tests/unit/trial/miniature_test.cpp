@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "model/load.h"
+#include "trial/sampling.h"
 
 namespace myelin::trial {
 namespace {
@@ -44,6 +45,34 @@ TEST(Miniature, EveryRuleKeepsItsInputs) {
     ASSERT_EQ(small.projections.size(), 1);
     EXPECT_NEAR(inputs_of_each(small.projections[0]), inputs_of_each(model.projections[0]), 1e-6) << rule;
   }
+}
+
+TEST(Miniature, ASampleOfADenseConnectomeKeepsExcitationInhibitionAndTheStrongestLinks) {
+  constexpr int kModules = 200;
+  std::string text;
+  for (int module = 0; module < kModules; ++module) {
+    const double weight = module == 7 ? 50 : (module % 4 == 0 ? -0.2 : 0.01) * (1 + module % 5);
+    text += fmt::format(
+        "[[module]]\nname = 'm{0}'\npopulation = [{{ name = 'p', size = 100, cell = 'IF_curr_exp' }}]\n"
+        "[[projection]]\nfrom = 'm{0}'\nto = 'm0'\nconnect = {{ fixed_indegree = {1} }}\nweight = {2}\n"
+        "delay = 2\n",
+        module, 1 + module % 7, weight);
+  }
+  const Model model = parse_model(text);
+  EXPECT_TRUE(sample_projections(model, kModules).empty());
+  const std::vector<double> factors = sample_projections(model, kModules / 4);
+  EXPECT_EQ(factors[0], 1);
+  EXPECT_EQ(factors[7], 1);
+  const Model small = shrink(model, Segments(model), std::vector(kModules, 1.0), factors).model;
+  check_decoded(small);
+  EXPECT_LT(small.projections.size(), kModules / 3);
+  const auto input = [](const Model& of, double sign) {
+    double sum = 0;
+    for (const Projection& projection : of.projections)
+      sum += std::max(sign * projection.weight.mean(), 0.0) * inputs_of_each(projection);
+    return sum;
+  };
+  for (const double sign : {-1, 1}) EXPECT_NEAR(input(small, sign) / input(model, sign), 1, 0.001);
 }
 
 TEST(Miniature, AFewDrivenSourcesKeepTheirShareOfTheInputs) {
