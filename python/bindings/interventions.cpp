@@ -40,6 +40,19 @@ TimedIntervention setting(const Model& model, const std::string& group, const In
   return timed(model, time, std::move(change));
 }
 
+TimedIntervention setting_course(const Model& model, const std::string& group, const Indices& neurons,
+                                 Time time, const std::string& name, const std::vector<std::uint32_t>& later,
+                                 const Numbers& values) {
+  MYELIN_CHECK(values.ndim() == 2 && values.shape(0) == std::ssize(later) + 1);
+  const auto row = [&](py::ssize_t index) {
+    return Intervention::Values{{name, {values.data(index), values.data(index) + values.shape(1)}}};
+  };
+  Intervention change{.group = group_of(model, group, neurons), .values = row(0)};
+  for (py::ssize_t index = 0; const std::uint32_t after : later)
+    change.course.emplace_back(after, row(++index));
+  return timed(model, time, std::move(change));
+}
+
 TimedIntervention silencing(const Model& model, const std::string& group, const Indices& neurons, Tick tick,
                             std::optional<Tick> until) {
   return {tick, lesion(group_of(model, group, neurons), tick, until)};

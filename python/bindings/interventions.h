@@ -25,6 +25,10 @@ struct TimedIntervention {
 TimedIntervention setting(const Model& model, const std::string& group, const Indices& neurons, Time time,
                           const std::map<std::string, Numbers>& values,
                           const std::vector<std::vector<Time>>& spike_ticks);
+// Of one parameter, with a row of `values` for `time` and one for each of the steps `later`.
+TimedIntervention setting_course(const Model& model, const std::string& group, const Indices& neurons,
+                                 Time time, const std::string& name, const std::vector<std::uint32_t>& later,
+                                 const Numbers& values);
 TimedIntervention silencing(const Model& model, const std::string& group, const Indices& neurons, Tick tick,
                             std::optional<Tick> until);
 TimedIntervention changing_projection(const Model& model, std::uint32_t projection, Time time,
@@ -42,6 +46,7 @@ void def_interventions(py::class_<Self>& type, auto model_of, auto intervene) {
     };
   };
   type.def("set", method(setting))
+      .def("set_course", method(setting_course))
       .def("silence", method(silencing))
       .def("set_projection", method(changing_projection))
       .def("reset", method(resetting));

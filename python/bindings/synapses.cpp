@@ -59,6 +59,15 @@ py::tuple initial_synapses(const std::filesystem::path& file, std::uint32_t proj
   return std::move(columns).to_arrays();
 }
 
+std::uint64_t count_synapses(const std::filesystem::path& file, std::uint32_t projection) {
+  return without_gil([&] {
+    std::uint64_t count = 0;
+    for_each_synapse(load_model(file), projection,
+                     [&](std::span<const Synapse> some) { count += some.size(); });
+    return count;
+  });
+}
+
 using Members = py::array_t<NeuronId, py::array::c_style | py::array::forcecast>;
 
 // Of synapses that are in order of source, target and delay.
@@ -110,6 +119,7 @@ py::tuple synapse_columns(const Model& model, std::uint32_t projection,
 
 void bind_synapses(py::module_& module) {
   module.def("synapses", initial_synapses);
+  module.def("count_synapses", count_synapses);
   module.def("synapse_keys", synapse_keys);
   py::class_<ModuleSynapses>(module, "SavedSynapses")
       .def(py::init<const RunFolder&, ModuleId, unsigned>())

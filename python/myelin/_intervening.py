@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 from typing import Any, Generic, TypeVar
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from . import _arrays, _core
 from ._core import InputError
@@ -50,6 +50,19 @@ class Intervening(ABC, Generic[Answer]):
         return self._answer(
             link.set(str(group), _arrays.indices(neurons), _arrays.time(tick), values, spike_ticks)
         )
+
+    def _set_course(
+        self,
+        group: Group,
+        tick: float,
+        name: str,
+        later: list[int],
+        values: NDArray[np.float64],
+        neurons: ArrayLike | None,
+    ) -> Answer:
+        """As set(), with a row of values for `tick`, and one for each of so many steps `later`."""
+        link = self._for_interventions()
+        return self._answer(link.set_course(str(group), _arrays.indices(neurons), tick, name, later, values))
 
     def silence(
         self, group: Group, tick: int, until: int | None = None, *, neurons: ArrayLike | None = None

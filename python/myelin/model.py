@@ -303,6 +303,10 @@ class Model:
         with model_file(self) as file:
             return Synapses(*in_thread(lambda: _core.synapses(file, index)))
 
+    def _count_synapses(self, projection: int) -> int:
+        with model_file(self) as file:
+            return in_thread(lambda: _core.count_synapses(file, projection))
+
     def _files(self, file: Path) -> ModelFiles:
         self._tables["seed"] = _plain(self.seed)
         return ModelFiles(self._tables, file)

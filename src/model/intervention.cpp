@@ -70,20 +70,29 @@ std::string fault_in_spike_ticks(const Intervention& set, const ModuleSpec& modu
   return {};
 }
 
-std::string fault_in_set(const Intervention& set, const ModuleSpec& module) {
-  if (set.values.empty() && set.spike_ticks.empty()) return "there is nothing to set";
-  const NeuronId size = set.group.size();
-  for (const auto& [name, values] : set.values) {
+std::string fault_in_values(const Intervention::Values& given, const Group& group, const ModuleSpec& module) {
+  const NeuronId size = group.size();
+  for (const auto& [name, values] : given) {
     if (values.size() != 1 && values.size() != size) {
       return fmt::format("{} has {} values: give one, or one for each of the {} neurons", in_quotes(name),
                          values.size(), size);
     }
-    for (std::size_t index = 0; const NeuronRange& range : set.group.ranges) {
+    for (std::size_t index = 0; const NeuronRange& range : group.ranges) {
       const std::span own = values.size() == 1 ? values : std::span(values).subspan(index, range.size());
       std::string fault = fault_in_values(name, own, population_of(module, range.first));
       if (!fault.empty()) return fault;
       index += range.size();
     }
+  }
+  return {};
+}
+
+std::string fault_in_set(const Intervention& set, const ModuleSpec& module) {
+  if (set.values.empty() && set.spike_ticks.empty()) return "there is nothing to set";
+  if (std::string fault = fault_in_values(set.values, set.group, module); !fault.empty()) return fault;
+  for (std::uint32_t last = 0; const auto& [after, values] : set.course) {
+    if (after <= std::exchange(last, after)) return "the steps of a course must ascend";
+    if (std::string fault = fault_in_values(values, set.group, module); !fault.empty()) return fault;
   }
   return set.spike_ticks.empty() ? "" : fault_in_spike_ticks(set, module);
 }
@@ -176,7 +185,9 @@ void snap_times(Intervention& intervention, const Model& model) {
   const auto is_built_in = [&](NeuronRange range) {
     return !population_of(model.modules[intervention.group.module], range.first).own;
   };
-  if (std::ranges::any_of(intervention.group.ranges, is_built_in)) snap_times(intervention.values);
+  if (std::ranges::none_of(intervention.group.ranges, is_built_in)) return;
+  snap_times(intervention.values);
+  for (auto& [after, values] : intervention.course) snap_times(values);
 }
 
 std::string describe(const Intervention& intervention, const Model& model) {
@@ -199,14 +210,21 @@ std::string describe(const Intervention& intervention, const Model& model) {
                    range.last - population.neurons.first);
   }
   if (silences) return intervention.duration ? fmt::format("{} for {}", text, *intervention.duration) : text;
-  for (const auto& [name, values] : intervention.values)
-    fmt::format_to(out, " {}={}", name, fmt::join(values, " "));
+  const auto add = [&](const Intervention::Values& given) {
+    for (const auto& [name, values] : given) fmt::format_to(out, " {}={}", name, fmt::join(values, " "));
+  };
+  add(intervention.values);
   for (const char* before = " spike_ticks="; const std::vector<Step>& steps : intervention.spike_ticks) {
     std::vector<std::string> times(steps.size());
     std::ranges::transform(steps, times.begin(), [&](Step step) { return ms_text(step, module.steps); });
     fmt::format_to(out, "{}[{}]", std::exchange(before, " "), fmt::join(times, " "));
   }
-  return text + from;
+  text += from;
+  for (const auto& [after, values] : intervention.course) {
+    fmt::format_to(out, "; {} steps later", after);
+    add(values);
+  }
+  return text;
 }
 
 std::vector<float> pack_intervention(const Intervention& intervention, std::uint64_t stamp) {

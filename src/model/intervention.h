@@ -18,13 +18,14 @@ struct Reset {
 };
 
 struct Intervention {
+  // By parameter or variable: one value for all of the group's neurons, or one for each.
+  using Values = std::map<std::string, std::vector<double>>;
   enum class Kind : std::uint8_t { kSet, kSilence, kProjection, kReset };
   Kind kind = Kind::kSet;
   // Its ranges ascend and lie within one population each, but need not adjoin. For kProjection, its
   // targets. For kReset, none.
   Group group;
-  // kSet. By parameter or variable: one value for all of the group's neurons, or one for each.
-  std::map<std::string, std::vector<double>> values;
+  Values values;  // kSet
   // kSet, of SpikeSourceArrays: none, or the steps that replace each neuron's.
   std::vector<std::vector<Step>> spike_ticks;
   // kSilence. 0 ends a lesion, and none makes it last.
@@ -33,8 +34,11 @@ struct Intervention {
   std::uint32_t step = 0;
   std::optional<ProjectionChange> change;  // kProjection
   std::optional<Reset> reset;              // kReset
+  // kSet. A *course*: values that follow, each so many steps after its own, ascending. An intervention for
+  // each would take a hundred times as long to send.
+  std::vector<std::pair<std::uint32_t, Values>> course;
   static constexpr std::size_t kFixedFields = 5;
-  MYELIN_FIELDS(kind, group, values, spike_ticks, duration, step, change, reset)
+  MYELIN_FIELDS(kind, group, values, spike_ticks, duration, step, change, reset, course)
 };
 
 // The index, among the sensors, of the one that takes it. Throws InputError.

@@ -1,6 +1,7 @@
 """Turns what the script has changed into interventions."""
 
 import heapq
+from collections import deque
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
@@ -9,11 +10,15 @@ from pyNN import errors
 
 from .electrodes import Injection
 from .history import Epoch
+from .patches import differing
 from .populations import Parameters, Population
 from .simulator import Floats, Indices
 from .spike_feed import SpikeFeed
 from .translation import Inputs, engine_parameters, steps_that_fit
+from .waveforms import Steps
 from .weight_changes import WeightChange
+
+_VALUES_IN_A_COURSE = 2**14
 
 
 class Change(NamedTuple):
@@ -28,6 +33,16 @@ class Change(NamedTuple):
         if self.name == "spike_ticks":
             return np.array([1 + len(ticks) for ticks in self.values], np.int64)
         return np.ones(len(self.cells), np.int64)
+
+
+class Course(NamedTuple):
+    """Of i_offset, which would otherwise take a Change at every step."""
+
+    time: int
+    population: Population
+    cells: Indices
+    later: list[int]  # the steps from that time to each further row
+    values: Floats
 
 
 class Changes:
@@ -51,7 +66,7 @@ class Changes:
             each: values["i_offset"] for each, values in first.parameters.items() if "i_offset" in values
         }
 
-    def between(self, start: int, stop: int, epoch: Epoch) -> Iterator[Change | WeightChange]:
+    def between(self, start: int, stop: int, epoch: Epoch) -> Iterator[Change | Course | WeightChange]:
         """In the order of time. The epoch holds throughout."""
         if epoch is not self._epoch:
             yield from self._entering(epoch)
@@ -64,7 +79,7 @@ class Changes:
         for time, (cells, ticks) in self._feeds[population].until(stop):
             yield Change(time, population, cells, "spike_ticks", ticks)
 
-    def _offsets_between(self, start: int, stop: int) -> Iterator[Change]:
+    def _offsets_between(self, start: int, stop: int) -> Iterator[Change | Course]:
         """i_offset carries every current that is not in the model, and cancels those that no longer hold."""
         epoch = self._epoch
         wanted, built_in = (_during(start, stop, each) for each in (epoch.injections, self.in_model.steps))
@@ -75,11 +90,23 @@ class Changes:
         for index, (_, injection) in enumerate(signed):
             for time in injection.waveform.changes(start, stop):
                 changing.setdefault(time, set()).add(index)
+        stepping = {
+            index for index, (_, injection) in enumerate(signed) if isinstance(injection.waveform, Steps)
+        }
         flowing: set[int] = set()
-        for time in sorted(changing):
-            flowing |= changing[time]
-            yield from self._currents(time, [signed[index] for index in sorted(flowing)], time == epoch.start)
-            flowing = {index for index in flowing if _flows(signed[index][1], time)}
+        times = deque(sorted(changing))
+        while times:
+            together = [times.popleft()]
+            flowing |= changing[together[0]]
+            injections = [signed[index] for index in sorted(flowing)]
+            most = (
+                1 if together == [start] else _VALUES_IN_A_COURSE // sum(each.size for _, each in injections)
+            )
+            sampled = flowing - stepping
+            while times and len(together) < most and changing[times[0]] <= sampled:
+                together.append(times.popleft())
+            yield from self._currents(together, injections, together == [epoch.start])
+            flowing = {index for index in flowing if _flows(signed[index][1], together[-1])}
 
     def _entering(self, epoch: Epoch) -> Iterator[Change]:
         for population, values in epoch.parameters.items():
@@ -88,33 +115,53 @@ class Changes:
                 _check_levels(population, values)
                 yield from self._parameters(population, epoch)
         for each in epoch.assignments:
-            yield Change(epoch.start, each.population, each.cells, each.variable, each.values)
+            yield Change(epoch.start, each.population, each.cells, each.name, each.values)
 
     def _parameters(self, population: Population, epoch: Epoch) -> Iterator[Change]:
         old, new = (engine_parameters(population, each, self._first_tick) for each in (self._epoch, epoch))
         for name, values in new.items():
+            if values is old[name] or name == "i_offset":
+                continue
+            cells = np.flatnonzero(differing(values, old[name]))
             if name == "spike_times":
-                cells = np.flatnonzero([now is not was for now, was in zip(values, old[name])])
                 times = (each.value for each in values[cells])
                 cells, ticks = self._feeds[population].replace(epoch.start, cells, times)
                 yield Change(epoch.start, population, cells, "spike_ticks", ticks)
-            elif name != "i_offset":
-                cells = np.flatnonzero(values != old[name])
+            else:
                 yield Change(epoch.start, population, cells, name, values[cells])
 
-    def _currents(self, time: int, signed: list[tuple[int, Injection]], everywhere: bool) -> Iterator[Change]:
+    def _currents(
+        self, times: list[int], signed: list[tuple[int, Injection]], everywhere: bool
+    ) -> Iterator[Change | Course]:
         parameters = self._epoch.parameters
-        totals: dict[Population, Floats] = {}
+        reaching: dict[Population, list[tuple[Indices, Floats]]] = {}
         for sign, injection in signed:
-            for population, cells, currents in injection.at(time):
-                if population not in totals:
-                    totals[population] = np.zeros(population.size)
-                np.add.at(totals[population], cells, sign * currents)
-        for population in self._offsets if everywhere else totals:
-            offsets = parameters[population]["i_offset"] + totals.get(population, 0)
-            cells = np.flatnonzero(offsets != self._offsets[population])
-            self._offsets[population] = offsets
-            yield Change(time, population, cells, "i_offset", offsets[cells])
+            for population, cells, currents in injection.at(times):
+                reaching.setdefault(population, []).append((cells, sign * currents))
+        for population in self._offsets if everywhere else reaching:
+            given, inputs = parameters[population]["i_offset"], reaching.get(population, [])
+            if times[1:]:
+                yield self._course(times, population, inputs)
+            elif inputs or given is not self._offsets[population]:
+                total = np.zeros(population.size)
+                for cells, currents in inputs:
+                    np.add.at(total, cells, currents[0])
+                offsets = given + total if inputs else given
+                cells = np.flatnonzero(offsets != self._offsets[population])
+                self._offsets[population] = offsets
+                yield Change(times[0], population, cells, "i_offset", offsets[cells])
+
+    def _course(
+        self, times: list[int], population: Population, inputs: list[tuple[Indices, Floats]]
+    ) -> Course:
+        cells = np.unique(np.concatenate([each for each, _ in inputs]))
+        totals = np.zeros((len(times), len(cells)))
+        for reached, currents in inputs:
+            np.add.at(totals.T, np.searchsorted(cells, reached), currents.T)
+        offsets = self._epoch.parameters[population]["i_offset"][cells] + totals
+        self._offsets[population] = self._offsets[population].copy()
+        self._offsets[population][cells] = offsets[-1]
+        return Course(times[0], population, cells, [time - times[0] for time in times[1:]], offsets)
 
 
 def _flows(injection: Injection, step: int) -> bool:

@@ -1,6 +1,7 @@
 """PyNN's module-level functions."""
 
 import atexit
+import gc
 import os
 from types import SimpleNamespace
 from typing import Any
@@ -69,11 +70,15 @@ def setup(
             f"it must be 1/n ms, for a whole n from 1 to {_MOST_STEPS_PER_MS}"
         )
     common.setup(timestep, min_delay, **extra)
+    had_run = state.now > 0 or state.segment_counter > 0
     _clock.segment.discard()
     _clock.segment = Segment()
     for projection in state.all(Projection):
         projection.note_end_of_network()
+    _let_go_of_populations()
     state.clear(steps_per_ms)
+    if had_run:
+        gc.collect()  # Their recordings would wait for it, since it goes by the number of objects.
     if min_delay != "auto":
         state.given_min_delay = float(in_steps(min_delay)) / steps_per_ms
     if extra.get("max_delay", "auto") != "auto":
@@ -84,6 +89,13 @@ def setup(
     state.options = options
     state.paced = extra.get("pace") in (True, "on")
     return 0
+
+
+def _let_go_of_populations() -> None:
+    """A population's cells point back to it from a NumPy array, through which the collector cannot see."""
+    for population in state.all(Population):
+        for cell in population.all_cells:
+            cell.let_go_of_parent()
 
 
 def end(compatible_output: bool = True) -> None:
@@ -141,12 +153,12 @@ def to_model() -> Model:
     history = History(may_be_drive=is_too_fast_for_spikes)
     history.note_present()
     # A drive leaves cells that do not fire at its rate. Renamed, they cannot be used by mistake.
-    names = {source: source.name for source in history.epochs[0].drives}
+    names = {source: source.name for source in history.first.drives}
     try:
         for source in names:
             source.name = source.name[-88:] + "_as_stimulus"  # within 100 characters
         spiking = [each for each in recorded if each not in names]
-        return translate(history, 0, spiking, all_inputs(history.epochs[0]))[0]
+        return translate(history, 0, spiking, all_inputs(history.first))[0]
     finally:
         for source, name in names.items():
             source.name = name

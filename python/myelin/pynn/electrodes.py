@@ -28,10 +28,11 @@ class Injection:
     targets: list[tuple[Population, Indices]]
     size: int  # of all targets together
 
-    def at(self, step: int) -> Iterator[tuple[Population, Indices, Floats]]:
-        currents, first = self.waveform.at(step, self.size), 0
+    def at(self, steps: list[int]) -> Iterator[tuple[Population, Indices, Floats]]:
+        """The currents have a row for each step."""
+        currents, first = np.array([self.waveform.at(step, self.size) for step in steps]), 0
         for population, cells in self.targets:
-            yield population, cells, currents[first : first + len(cells)]
+            yield population, cells, currents[:, first : first + len(cells)]
             first += len(cells)
 
 
@@ -42,6 +43,7 @@ class CurrentSource(StandardCurrentSource):
         object.__setattr__(self, "_values", {})
         super().__init__(**parameters)
         self.targets: list[Cells] = []
+        self._reached: list[tuple[Population, Indices]] = []
         self.set_native_parameters(self.native_parameters)
         self._delivered: list[tuple[int, int, Injection]] = []
         self._injection: Injection | None = None
@@ -72,7 +74,7 @@ class CurrentSource(StandardCurrentSource):
             self.targets, self._delivered = [], []
             self._join_network()
         self.targets += parts
-        self._injection = None
+        self._reached, self._injection = [], None
 
     def set_native_parameters(self, parameters: ParameterSpace) -> None:
         parameters.shape = (1,)
@@ -94,11 +96,14 @@ class CurrentSource(StandardCurrentSource):
 
     def injection(self) -> Injection:
         if self._injection is None:
-            targets = [
+            # A trial keeps every injection, so they share these.
+            self._reached = self._reached or [
                 (whole, np.concatenate([part.indices for part in parts]))
                 for whole, parts in groupby(self.targets, lambda part: part.whole)
             ]
-            self._injection = Injection(self.waveform(), targets, sum(part.size for part in self.targets))
+            self._injection = Injection(
+                self.waveform(), self._reached, sum(len(cells) for _, cells in self._reached)
+            )
         return self._injection
 
     def note_run(self, start: int, stop: int) -> None:

@@ -90,7 +90,7 @@ class Cells(Recorded, Sampled, common.BasePopulation):
     indices: Indices
 
     def refuse_if_stale(self) -> None:
-        if self.whole not in state.all(Population):
+        if self.whole.names_beside is not state.names:
             raise ValueError(f"{self.label} was made before the last setup(), and is not in this network")
 
     def record(
@@ -196,14 +196,15 @@ class Population(Cells, common.Population):
         state.refuse_once_running("creating a Population")
         state.announce_change_of(module)
         self.whole = self
+        self.names_beside = state.names  # which tells its network from a later one
         self.module = module
         # By variable: the cells that initialize() has set since the last run().
         self.assigned: dict[str, NDArray[np.bool_]] = {}
         super().__init__(*arguments, **keywords)
         self.name = re.sub(r"[^A-Za-z0-9_-]", "_", self.label)[:90]
-        taken = {other.name for other in state.all(Population)}
-        while self.name in taken:
-            self.name += f"-{len(taken)}"
+        while self.name in state.names:
+            self.name += f"-{len(state.names)}"
+        state.names.add(self.name)
         state.all(Population).append(self)
 
     def annotate(self, **annotations: Any) -> None:

@@ -469,16 +469,23 @@ class Projection(Attributes):
         if self.native and (count := self.native.count(*self.shape)) is not None:
             return count
         self.settled = True  # another layout would draw another number
-        return len((self._columns or self._draw())[SOURCE])
+        if self._columns:
+            return len(self._columns[SOURCE])
+        model, indices = self._in_bare_model()
+        return sum(map(model._count_synapses, indices))
 
-    def _draw(self) -> Columns:
-        assert self.native
+    def _in_bare_model(self) -> tuple[Model, list[int]]:
         self.refuse_if_stale()
         model, projections = bare_model(), state.all(Projection)
         for earlier in projections[: projections.index(self)]:
             earlier.add_placeholders(model)
+        return model, self._add_rule(model)
+
+    def _draw(self) -> Columns:
+        assert self.native
+        model, indices = self._in_bare_model()
         batches = []
-        for index, ((first_source, _), (first_target, _)) in zip(self._add_rule(model), self._parts()):
+        for index, ((first_source, _), (first_target, _)) in zip(indices, self._parts()):
             drawn = model.synapses(index)
             weight = self._weights_of(drawn) if isinstance(self.native.weight, dict) else self.native.weight
             batches.append(

@@ -53,7 +53,7 @@ class Segment:
     def synapses(self, projection: int, tick: int) -> Synapses:
         if not (self._run and self._run.is_ours()):
             self.discard()
-            self._run = LiveRun(self._history, self._first_tick, self._stride())
+            self._run = LiveRun(self._history, self._first_tick, self._stride(self._now))
         return self._run.synapses(projection, tick)
 
     def successor(self) -> "Segment":
@@ -67,11 +67,17 @@ class Segment:
         if run:
             run.close()
 
-    def _stride(self) -> int:
-        return math.gcd(self._grid, sampling_stride())
+    def _stride(self, stop: int) -> int:
+        # Probes count from tick 0.
+        stride = sampling_stride(math.gcd(self._grid, stop, self._first_tick * state.steps_per_ms))
+        if self._run and stride % self._run.stride:
+            # The run is made anew. With a sample at each tick's end, that is not likely to happen again.
+            self._grid = math.gcd(self._grid, state.steps_per_ms)
+            return math.gcd(stride, self._grid)
+        return stride
 
     def _simulate(self, stop: int) -> Pieces:
-        epoch, stride = self._history.epochs[-1], math.gcd(self._stride(), stop)
+        epoch, stride = self._history.last, self._stride(stop)
         try:
             if not (self._run and self._run.serves(epoch, stride)):
                 self.discard()

@@ -1,6 +1,7 @@
 """The network that a script has described so far, and its clock. PyNN finds `state` and `name` here."""
 
 import hashlib
+import weakref
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -21,6 +22,17 @@ _Member = TypeVar("_Member")
 
 
 class ID(int, common.IDMixin):
+    def let_go_of_parent(self) -> None:
+        """It can still be reached for as long as the script has it."""
+        self.__dict__["weak_parent"] = weakref.ref(self.__dict__.pop("parent"))
+
+    def __getattr__(self, name: str) -> Any:
+        if name != "parent" or "weak_parent" not in vars(self):
+            return super().__getattr__(name)
+        if (parent := vars(self)["weak_parent"]()) is None:
+            raise ValueError(f"cell {int(self)} was made before the last setup(), and is not in this network")
+        return parent
+
     def __setattr__(self, name: str, value: Any) -> None:
         if name != "parent" and name in self.celltype.default_initial_values:
             raise AttributeError(f"{name} is not a parameter: use set_initial_value() or initialize()")
@@ -48,6 +60,7 @@ class State(common.control.BaseState):
         self.before_module_changes: list[Callable[[str], None]] = []
         self.least_delays: list[Callable[[], float | None]] = []  # one for each projection
         self.next_id = 0
+        self.names: set[str] = set()  # of the populations
         self.now = 0  # in steps, like all times that are whole numbers in this package
         self.segment_counter = 0
         self._members: dict[type, list[Any]] = {}

@@ -22,6 +22,7 @@ from .waveforms import Steps
 Probe = tuple[Population, str, range]
 
 _MOST_STIMULI = 300_000  # about half of what a model file may hold
+_MANY_SAMPLED = 256
 
 
 class Inputs(NamedTuple):
@@ -60,12 +61,18 @@ def with_recorded_spikes() -> list[Population]:
     return [each for each in state.all(Population) if len(each.recorder.indices("spikes"))]
 
 
-def sampling_stride() -> int:
-    """The most steps between samples that give every recorded one, and one at each tick's end."""
-    sampled = [
-        each for each in state.all(Population) if any(len(each.recorder.indices(v)) for v in each.signals())
-    ]
-    return math.gcd(state.steps_per_ms, *(each.recorder.trial.sampling_interval for each in sampled))
+def sampling_stride(longest: int) -> int:
+    """The most steps between samples that give every recorded one, and one at each multiple of `longest`.
+
+    Unless many cells are sampled, there is also one at each tick's end, where run() is likely to stop.
+    """
+    counts = {
+        each: sum(len(each.recorder.indices(name)) for name in each.signals())
+        for each in state.all(Population)
+    }
+    intervals = [each.recorder.trial.sampling_interval for each, count in counts.items() if count]
+    tick = state.steps_per_ms if sum(counts.values()) < _MANY_SAMPLED else 0
+    return math.gcd(longest, tick, *intervals)
 
 
 def translate(
@@ -80,7 +87,8 @@ def translate(
 
     They do so every `stride` steps, or by default at their population's sampling_interval.
     """
-    first = history.epochs[0]
+    first = history.first
+    spiking = set(recorded)
     model = model_with(
         {
             each: {
@@ -88,7 +96,7 @@ def translate(
                 "initial": {
                     in_model(name): simplify(values) for name, values in history.initial[each].items()
                 },
-                "record": each in recorded,
+                "record": each in spiking,
             }
             for each in state.all(Population)
         },

@@ -1,6 +1,7 @@
 """What one population recorded between two resets."""
 
 import math
+from bisect import bisect_left
 from collections import defaultdict
 from datetime import datetime
 from typing import Any, NamedTuple
@@ -18,9 +19,9 @@ class Piece(NamedTuple):
     start: int
     stop: int
     cells: Indices  # ascending
-    # For spikes, a row of indices and one of times. Otherwise a row for each stride, both ends included.
+    # For spikes, a row of ascending indices and one of times. Otherwise a row for each of `times`.
     values: NDArray[Any]
-    stride: int = 1  # the steps between two rows
+    times: Indices = np.empty(0, np.int64)  # those that Trial.wants(), and the stop
     interval: int = 1  # of the samples that were asked for
 
 
@@ -38,15 +39,42 @@ class Trial:
         # By variable: for each cell, the time at which it was last cleared, and that at which its data ends.
         self._cleared: dict[str, Indices] = defaultdict(lambda: np.zeros(size, np.int64))
         self._ends: dict[str, Indices] = defaultdict(lambda: np.zeros(size, np.int64))
+        self._beginnings: dict[str, Indices] = {}  # the distinct ones among the first
 
     def in_ms(self, steps: int) -> float:
         return float(steps / self._steps_per_ms)
 
+    def wants(self, variable: str, times: Indices, interval: int | None = None) -> NDArray[np.bool_]:
+        """Whether a signal has samples at those times. It counts from where one of the cells was cleared."""
+        if variable not in self._beginnings:
+            self._beginnings[variable] = np.unique(self._cleared[variable])
+        interval = interval or self.sampling_interval
+        return np.isin(times % interval, self._beginnings[variable] % interval)
+
     def add(self, variable: str, piece: Piece) -> None:
+        if variable != "spikes" and self.pieces[variable]:
+            self._drop_last_sample(variable, piece)
         self.pieces[variable].append(piece._replace(interval=self.sampling_interval))
         self._ends[variable][piece.cells] = piece.stop
         if variable == "spikes":
             self.spike_counts += np.bincount(piece.values[0], minlength=self._size)
+
+    def _drop_last_sample(self, variable: str, following: Piece) -> None:
+        """It was only kept in case a signal would begin there."""
+        last = self.pieces[variable][-1]
+        if not len(last.times) or self.wants(variable, last.times[-1:], last.interval)[0]:
+            return
+        self.pieces[variable][-1] = last._replace(values=last.values[:-1].copy(), times=last.times[:-1])
+        if len(last.times) == 1 and last.cells is following.cells and last.interval == self.sampling_interval:
+            self.pieces[variable].pop()
+
+    def _first_since(self, variable: str, cells: Indices) -> int:
+        """The pieces before this one have nothing of those cells that has not been cleared."""
+        cleared = self._cleared[variable][cells].min(initial=self.stop)
+        return bisect_left(self.pieces[variable], cleared, key=lambda piece: piece.stop)
+
+    def _since_cleared(self, variable: str, cells: Indices) -> list[Piece]:
+        return self.pieces[variable][self._first_since(variable, cells) :]
 
     def recorded(self, variable: str) -> NDArray[np.bool_]:
         """For each cell, whether it has data that has not been cleared."""
@@ -60,12 +88,19 @@ class Trial:
         return self._cleared[variable][cells]
 
     def trains(self, cells: Indices) -> list[Floats]:
-        indices, times = np.hstack(
-            [np.empty((2, 0), np.int64), *(each.values for each in self.pieces["spikes"])]
+        """`cells` ascend."""
+        if not len(cells):
+            return []
+        ends = np.array([cells[0], cells[-1] + 1])
+        around = (
+            each.values[:, slice(*np.searchsorted(each.values[0], ends))]
+            for each in self._since_cleared("spikes", cells)
         )
-        kept = times > self._cleared["spikes"][indices]
-        trains = np.split(*sorted_by_unit(indices[kept], times[kept], self._size))
-        return [trains[cell] / self._steps_per_ms for cell in cells]
+        indices, times = np.hstack([np.empty((2, 0), np.int64), *around])
+        places = np.searchsorted(cells, indices)
+        kept = (cells[places] == indices) & (times > self._cleared["spikes"][indices])
+        trains = np.split(*sorted_by_unit(np.asarray(places)[kept], times[kept], len(cells)))
+        return [train / self._steps_per_ms for train in trains[:-1]]
 
     def interval(self, variable: str, cells: Indices) -> int:
         """The longest that has all their samples, since record(None) lets a script choose another."""
@@ -74,36 +109,41 @@ class Trial:
         wanted[cells] = True
         intervals = {
             each.interval
-            for each in self.pieces[variable]
+            for each in self._since_cleared(variable, cells)
             if np.any(wanted[each.cells] & (cleared[each.cells] < each.stop))
         }
         return math.gcd(*intervals) or self.sampling_interval
 
     def signal(self, variable: str, cells: Indices) -> Floats:
         """From the earliest of their starts, with NaN where a cell has no sample."""
-        starts = self.starts(variable, cells)
-        times = np.arange(starts.min(), self.stop + 1, self.interval(variable, cells))
+        starts, interval = self.starts(variable, cells), self.interval(variable, cells)
+        times = np.arange(starts.min(), self.stop + 1, interval)
         values = np.full((len(times), len(cells)), np.nan)
-        for piece in self.pieces[variable]:
-            rows = np.arange(*np.searchsorted(times, [piece.start, piece.stop + 1]))
-            rows = rows[(times[rows] - times[0]) % piece.interval == 0]
+        for piece in self._since_cleared(variable, cells):
+            kept = np.flatnonzero(
+                (piece.times >= times[0])
+                & ((piece.times - times[0]) % math.lcm(interval, piece.interval) == 0)
+            )
             _, columns, own = np.intersect1d(cells, piece.cells, return_indices=True)
-            values[np.ix_(rows, columns)] = piece.values[
-                np.ix_((times[rows] - piece.start) // piece.stride, own)
+            values[np.ix_((piece.times[kept] - times[0]) // interval, columns)] = piece.values[
+                np.ix_(kept, own)
             ]
         values[times[:, np.newaxis] < starts] = np.nan
         return values
 
     def clear(self, variable: str, cells: Indices) -> None:
         """All but the sample at the end, with which the next signal starts."""
-        cleared = self._cleared[variable]
+        cleared, first = self._cleared[variable], self._first_since(variable, cells)
         cleared[cells] = self.stop
+        self._beginnings.pop(variable, None)
         if variable == "spikes":
             self.spike_counts[cells] = 0
         kept = []
-        for piece in self.pieces[variable]:
+        for piece in self.pieces[variable][first:]:
             if np.any(cleared[piece.cells] < piece.stop):
                 kept.append(piece)
             elif variable != "spikes" and piece.stop == self.stop:
-                kept.append(Piece(self.stop, self.stop, piece.cells, piece.values[-1:].copy()))
-        self.pieces[variable] = kept
+                kept.append(
+                    Piece(self.stop, self.stop, piece.cells, piece.values[-1:].copy(), piece.times[-1:])
+                )
+        self.pieces[variable][first:] = kept

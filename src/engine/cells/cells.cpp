@@ -69,18 +69,25 @@ std::size_t most_receptors(const ModuleSpec& module) {
 // Works out a population's terms from its parameters: once, unless one that it needs was drawn.
 class TermWriter {
  public:
-  TermWriter(const Parameters& parameters, CellGroup& group, const std::set<std::string>& changed)
+  TermWriter(const Parameters& parameters, CellGroup& group, const ParameterChange& changed)
       : parameters_(parameters), group_(group), changed_(changed) {}
 
   template <class Formula, class... Names>
   void set(Term term, const Formula& formula, Names... names) const {
-    if (!changed_.empty() && !(changed_.contains(names) || ...)) return;
+    if (!changed_.names.empty() && !(changed_.names.contains(names) || ...)) return;
     [&](const auto&... arguments) {
-      std::vector<float> values(std::max({std::size_t{1}, arguments.values.drawn.size()...}));
-      for (std::size_t neuron = 0; neuron < values.size(); ++neuron) {
-        values[neuron] = static_cast<float>(formula(arguments[neuron]...));
+      const bool varies = (false || ... || (arguments.values.drawn.size() > 1));
+      const NeuronRange all = {0, varies ? group_.slots.size() : 1};
+      float* const values = room_for(term, varies);
+      for (const NeuronRange cells :
+           varies && !changed_.cells.empty() ? std::span(changed_.cells) : std::span(&all, 1)) {
+        for (std::size_t neuron = cells.first; neuron < cells.last; ++neuron)
+          values[neuron] = static_cast<float>(formula(arguments[neuron]...));
       }
-      keep(term, values);
+      // The lanes before the first slot, or all of a shared one's.
+      float* const first = group_.storage[term].data();
+      group_.shared[term] = values[0];
+      std::fill(first, varies ? values : first + kLanes, group_.shared[term]);
     }(in_steps(names)...);
   }
   std::uint32_t steps() const { return group_.steps; }
@@ -108,21 +115,22 @@ class TermWriter {
     return {parameters_[name], is_time ? group_.steps : 1.0};
   }
 
-  void keep(Term term, const std::vector<float>& values) const {
-    const bool varies = values.size() > 1;
+  // Gives the first slot's place. If one value gives way to many, each is that one.
+  float* room_for(Term term, bool varies) const {
     const std::uint32_t origin = round_down(group_.slots.first, kLanes);
     Buffer<float>& kept = group_.storage[term];
-    const std::size_t size = varies ? group_.slots.last - origin : kLanes;
-    if (kept.size() != size) kept = Buffer<float>(size);
-    std::fill_n(kept.data(), kLanes, values.front());
-    std::ranges::copy(values, kept.data() + (group_.slots.first - origin));
+    const std::size_t size = varies ? round_up(group_.slots.last - origin, kLanes) : kLanes;
+    if (kept.size() != size) {
+      kept = Buffer<float>(size);
+      std::fill_n(kept.data(), size, group_.shared[term]);
+    }
     group_.terms[term] = {kept.data(), origin, varies ? UINT32_MAX : 0};
-    group_.shared[term] = values.front();
+    return kept.data() + (group_.slots.first - origin);
   }
 
   const Parameters& parameters_;
   CellGroup& group_;
-  const std::set<std::string>& changed_;
+  const ParameterChange& changed_;
 };
 
 // The share of a decaying value that a step leaves.
@@ -383,8 +391,8 @@ void CellGroup::shift_potential(CellState& state, std::uint32_t slot, double cha
   if (!is_refractory(state, slot)) v = static_cast<float>(v + change);
 }
 
-void retune_cells(const Parameters& parameters, const std::set<std::string>& changed, CellGroup& group) {
-  if (group.own) return group.own->tune(parameters);
+void retune_cells(const Parameters& parameters, const ParameterChange& changed, CellGroup& group) {
+  if (group.own) return group.own->tune(parameters, changed);
   set_terms(TermWriter(parameters, group, changed), spec_of(group.cell));
   static_assert(Term::kOffset == Term{});
   group.varies = std::ranges::any_of(std::span(group.terms.values).subspan(1), &Column::mask);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <set>
 
 #include "engine/buffer.h"
 #include "engine/cells/parameters.h"
@@ -193,7 +192,7 @@ struct CellGroup {
 // Of the population's own slots, which must be some. Also sets their initial state.
 CellGroup build_cells(const Model& model, ModuleId module, std::uint32_t population, const SlotLayout& layout,
                       CellState& state, std::uint32_t numerics = kNumericsVersion);
-// Works out again the terms that depend on the `changed` parameters, or all if none is named.
-void retune_cells(const Parameters& parameters, const std::set<std::string>& changed, CellGroup& group);
+// Works out again the terms that depend on what has changed.
+void retune_cells(const Parameters& parameters, const ParameterChange& changed, CellGroup& group);
 
 }  // namespace myelin::engine

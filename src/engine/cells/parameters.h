@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string_view>
 
 #include "model/model.h"
@@ -20,9 +21,7 @@ class Parameters {
              NeuronRange own = {0, UINT32_MAX});
 
   const Values& operator[](std::string_view name) const;
-  void replace(std::string_view name, std::vector<double> values) {
-    values_.at(index_of(name)) = {std::move(values)};
-  }
+  std::vector<double>& edit(std::string_view name) { return values_.at(index_of(name)).drawn; }
   // Has nothing drawn if the model gives no initial value.
   Values initial(const std::string& variable) const;
 
@@ -36,6 +35,12 @@ class Parameters {
   ModuleId module_;
   std::uint32_t index_;
   std::vector<Values> values_;  // in the order of the cell's specification
+};
+
+// What has changed in a population's parameters, so that the work is in proportion.
+struct ParameterChange {
+  std::set<std::string> names;     // or all, if it is empty
+  std::vector<NeuronRange> cells;  // by index among the own ones, likewise
 };
 
 }  // namespace myelin::engine

@@ -37,6 +37,11 @@ NeuronRange Interventions::own(std::uint32_t population) const {
   return overlap(populations_[population].neurons, part_.neurons);
 }
 
+bool Interventions::fits_as_course(const Intervention& first) const {
+  return sample_ && first.kind == Intervention::Kind::kSet && first.group.module == part_.module &&
+         !first.course.empty() && fault_in(first, model_).empty();
+}
+
 void Interventions::take(const std::vector<std::vector<float>>& samples) {
   if (!sample_) return;
   taken_ = unpack_interventions(samples[*sample_]);
@@ -46,16 +51,19 @@ void Interventions::take(const std::vector<std::vector<float>>& samples) {
 }
 
 void Interventions::carry_out(Tick tick, std::uint32_t step) {
+  const Step present = tick * model_.modules[part_.module].steps + step;
   apply_waiting_resets();
+  follow_courses(present);
   for (const Intervention& intervention : taken_) {
     if (intervention.step != step) continue;
     digest_.reset();
     if (intervention.change) {
-      targets_.projections.apply(*intervention.change, tick * model_.modules[part_.module].steps + step);
+      targets_.projections.apply(*intervention.change, present);
       continue;
     }
     if (intervention.kind == Intervention::Kind::kSet) {
       set(intervention);
+      if (!intervention.course.empty()) state_.courses.emplace_back(present, intervention);
       continue;
     }
     state_.silent_until.resize(part_.neurons.size());
@@ -67,6 +75,17 @@ void Interventions::carry_out(Tick tick, std::uint32_t step) {
         end = until == tick ? 0 : std::max(end, until);
     }
   }
+}
+
+void Interventions::follow_courses(Step step) {
+  for (const auto& [began, first] : state_.courses) {
+    const auto due = std::ranges::lower_bound(first.course, step - began, {},
+                                              [](const auto& each) -> Step { return each.first; });
+    if (due != first.course.end() && due->first == step - began)
+      set({.group = first.group, .values = due->second});
+  }
+  const auto is_over = [&](const auto& each) { return each.first + each.second.course.back().first <= step; };
+  if (std::erase_if(state_.courses, is_over) > 0) digest_.reset();
 }
 
 void Interventions::follow_rest(std::uint32_t population) {
@@ -109,39 +128,51 @@ void Interventions::set_parameters(const Intervention& set, std::uint32_t popula
                                    std::span<const Run> runs) {
   const NeuronRange neurons = own(population);
   const CellGroup& group = targets_.groups[population];
-  std::set<std::string> names;
   for (const auto& [name, given] : set.values) {
     if (has_variable(populations_[population], name)) continue;
-    names.insert(name);
     const Parameters::Values& before = (*parameters_[population])[name];
-    std::vector<double> values = before.drawn;
-    values.resize(neurons.size(), values.front());
     const bool waits =
         name == "v_reset" && spec_of(group.cell).membrane == MembraneKind::kCurrent && numerics_ > 1;
+    // Potentials are kept above rest, and must stay where they are.
+    const bool shifts = name == "v_rest" && !group.own;
+    NewValues changed;
     for (const Run& run : runs) {
       for (NeuronId step = 0; step < run.neurons.size(); ++step) {
         const NeuronId index = run.neurons.first - neurons.first + step;
-        const bool is_held = waits && group.is_refractory(targets_.state, group.slots.first + index);
-        (is_held ? state_.waiting_resets[population][index] : values[index]) =
-            value_at(given, run.index + step);
+        const double value = value_at(given, run.index + step);
+        if (waits && group.is_refractory(targets_.state, group.slots.first + index)) {
+          state_.waiting_resets[population][index] = value;
+          continue;
+        }
+        if (shifts && value != before[index])
+          group.shift_potential(targets_.state, group.slots.first + index, before[index] - value);
+        changed.emplace_back(index, value);
       }
     }
-    // Potentials are kept above rest, and must stay where they are.
-    for (NeuronId index = 0; name == "v_rest" && !group.own && index < neurons.size(); ++index) {
-      if (values[index] == before[index]) continue;
-      group.shift_potential(targets_.state, group.slots.first + index, before[index] - values[index]);
-    }
-    replace(population, name, std::move(values));
+    replace(population, name, changed);
   }
-  if (!names.empty()) retune(population, names);
 }
 
-void Interventions::replace(std::uint32_t population, const std::string& name, std::vector<double> values) {
+void Interventions::replace(std::uint32_t population, const std::string& name, const NewValues& changed) {
+  std::vector<double>& values = parameters_[population]->edit(name);
+  std::vector<double>& saved = state_.populations[population].parameters[name];
+  values.resize(own(population).size(), values.front());
+  ParameterChange change{{name}};
+  for (const auto& [index, value] : changed) {
+    values[index] = value;
+    if (saved.size() == values.size()) saved[index] = value;
+    if (change.cells.empty() || change.cells.back().last != index) change.cells.push_back({index, index});
+    ++change.cells.back().last;
+  }
   // Cells that share their parameters are advanced faster.
-  if (std::ranges::adjacent_find(values, std::not_equal_to()) == values.end()) values = {values.front()};
-  parameters_[population]->replace(name, values);
-  state_.populations[population].parameters[name] = std::move(values);
+  if ((changed.empty() || changed.back().second == values.back()) &&
+      std::ranges::adjacent_find(values, std::not_equal_to()) == values.end()) {
+    values.resize(1);
+    change.cells.clear();
+  }
+  if (saved.size() != values.size() || values.size() == 1) saved = values;
   digest_.reset();
+  retune(population, change);
 }
 
 void Interventions::apply_waiting_resets() {
@@ -150,15 +181,11 @@ void Interventions::apply_waiting_resets() {
     const auto is_due = [&](const auto& reset) {
       return !group.is_refractory(targets_.state, group.slots.first + reset.first);
     };
-    if (std::ranges::none_of(resets, is_due)) continue;
-    std::vector<double> values = (*parameters_[population])["v_reset"].drawn;
-    values.resize(group.slots.size(), values.front());
-    for (const auto& reset : resets) {
-      if (is_due(reset)) values[reset.first] = reset.second;
-    }
+    NewValues due;
+    std::ranges::copy_if(resets, std::back_inserter(due), is_due);
+    if (due.empty()) continue;
     std::erase_if(resets, is_due);
-    replace(population, "v_reset", std::move(values));
-    retune(population, {"v_reset"});
+    replace(population, "v_reset", due);
   }
   std::erase_if(state_.waiting_resets, [](const auto& waiting) { return waiting.second.empty(); });
 }
@@ -205,18 +232,21 @@ void Interventions::set_spikes(const Intervention& set, std::uint32_t population
   targets_.sources.set_spikes(population, std::move(spikes));
 }
 
-void Interventions::retune(std::uint32_t population, const std::set<std::string>& names) {
+void Interventions::retune(std::uint32_t population, const ParameterChange& change) {
   if (is_source(populations_[population].cell)) {
-    targets_.sources.tune(population, *parameters_[population]);
+    targets_.sources.tune(population, *parameters_[population], change);
   } else {
-    retune_cells(*parameters_[population], names, targets_.groups[population]);
+    retune_cells(*parameters_[population], change, targets_.groups[population]);
   }
 }
 
 Bytes Interventions::save() const {
-  if (const Bytes projections = targets_.projections.save(); !projections.empty())
-    return encode(std::tie(state_.populations, state_.silent_until, state_.waiting_resets, projections));
-  return state_.populations.empty() && state_.silent_until.empty() ? Bytes() : encode(state_);
+  if (const Bytes projections = targets_.projections.save(); !projections.empty()) {
+    const auto fields = std::tie(state_.populations, state_.silent_until, state_.waiting_resets, projections);
+    return state_.courses.empty() ? encode(fields) : encode(std::tuple_cat(fields, std::tie(state_.courses)));
+  }
+  return state_.populations.empty() && state_.silent_until.empty() && state_.courses.empty() ? Bytes()
+                                                                                             : encode(state_);
 }
 
 void Interventions::load(ByteView saved, Step step) {
@@ -228,6 +258,8 @@ void Interventions::load(ByteView saved, Step step) {
                        spec_of(populations_[population].cell).membrane == MembraneKind::kCurrent);
     MYELIN_WELL_FORMED(!resets.empty() && resets.rbegin()->first < own(population).size() && sample_);
   }
+  for (const auto& [began, first] : state.courses)
+    MYELIN_WELL_FORMED(began >= 0 && began < step && fits_as_course(first));
   std::map<std::uint32_t, Changes> differing = std::exchange(state_, state).populations;
   digest_.reset();
   differing.merge(state.populations);
@@ -245,7 +277,7 @@ void Interventions::load(ByteView saved, Step step) {
     for (const auto& [name, values] : changes.parameters) {
       MYELIN_WELL_FORMED(spec.params.contains(name) &&
                          (values.size() == 1 || values.size() == own(population).size()));
-      parameters_[population]->replace(name, values);
+      parameters_[population]->edit(name) = values;
     }
     retune(population, {});
   }
@@ -269,6 +301,8 @@ void Interventions::take_over(const Interventions& former, const Kinship::Origin
       changes.spikes.reset();
   }
   std::erase_if(state.waiting_resets, [&](const auto& each) { return is_edited(each.first, "v_reset"); });
+  for (auto& [began, first] : state.courses) first.group.module = part_.module;
+  std::erase_if(state.courses, [&](const auto& each) { return !fits_as_course(each.second); });
   state.projections = former.targets_.projections.save_for(projections);
   load(encode(state), step);
 }

@@ -31,11 +31,12 @@ class Interventions {
   // Then this before each of its steps, which count from 0.
   void carry_out(Tick tick, std::uint32_t step);
   bool acts_on(const std::vector<std::vector<float>>& samples) const {
-    return sample_ && (!samples[*sample_].empty() || !state_.waiting_resets.empty());
+    return sample_ &&
+           (!samples[*sample_].empty() || !state_.waiting_resets.empty() || !state_.courses.empty());
   }
   // Whether carry_out() has nothing to do in any step of the tick.
   bool are_idle() const {
-    return taken_.empty() &&
+    return taken_.empty() && state_.courses.empty() &&
            std::ranges::all_of(state_.waiting_resets, [](const auto& some) { return some.second.empty(); });
   }
   // For a population whose potentials have been put back, which count from the model's v_rest.
@@ -65,7 +66,9 @@ class Interventions {
     // ends at v_reset, so a new one waits here until then. By population, and by index among its own neurons.
     std::map<std::uint32_t, std::map<NeuronId, double>> waiting_resets;
     Bytes projections;  // only while it is saved
-    MYELIN_FIELDS(populations, silent_until, waiting_resets, projections)
+    // Those that have values yet to set, with the step at which each began.
+    std::vector<std::pair<Step, Intervention>> courses;
+    MYELIN_FIELDS(populations, silent_until, waiting_resets, projections, courses)
     static constexpr std::size_t kFixedFields = 2;  // the bytes are in digests
   };
   // Own neurons of an intervention's group, and the index of the first within it.
@@ -74,13 +77,18 @@ class Interventions {
     std::size_t index;
   };
 
+  // By index among a population's own neurons, ascending.
+  using NewValues = std::vector<std::pair<NeuronId, double>>;
+
+  bool fits_as_course(const Intervention& first) const;
+  void follow_courses(Step step);
   void set(const Intervention& set);
   void set_parameters(const Intervention& set, std::uint32_t population, std::span<const Run> runs);
-  void replace(std::uint32_t population, const std::string& name, std::vector<double> values);
+  void replace(std::uint32_t population, const std::string& name, const NewValues& changed);
   void apply_waiting_resets();
   void set_variables(const Intervention& set, std::uint32_t population, std::span<const Run> runs);
   void set_spikes(const Intervention& set, std::uint32_t population, std::span<const Run> runs);
-  void retune(std::uint32_t population, const std::set<std::string>& names);
+  void retune(std::uint32_t population, const ParameterChange& change);
   NeuronRange own(std::uint32_t population) const;
 
   const Model& model_;

@@ -1,5 +1,7 @@
 #include "engine/inputs/sources.h"
 
+#include <ranges>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -44,16 +46,28 @@ Sources::Spikes Sources::spikes_of(const Population& population) {
   return spikes;
 }
 
-void Sources::tune(std::uint32_t population, const Parameters& parameters) {
+void Sources::tune(std::uint32_t population, const Parameters& parameters, const ParameterChange& change) {
   Source& source = sources_[population];
-  source.rates = parameters["rate"];
-  follow_rates(population);
+  const Parameters::Values& rates = parameters["rate"];
   const Parameters::Values& start = parameters["start"];
   const Parameters::Values& duration = parameters["duration"];
-  source.windows.clear();
-  for (std::size_t index = 0; index < std::max(start.drawn.size(), duration.drawn.size()); ++index) {
-    source.windows.push_back(
-        {steps_covering(start[index], steps_), steps_covering(start[index] + duration[index], steps_)});
+  const auto resize = [](auto& values, std::size_t size) {
+    values.resize(1);
+    values.resize(size, values.front());
+  };
+  if (source.rates.drawn.size() != rates.drawn.size()) resize(source.rates.drawn, rates.drawn.size());
+  const std::size_t windows = std::max(start.drawn.size(), duration.drawn.size());
+  if (source.windows.size() != windows) resize(source.windows, windows);
+  for (const NeuronRange some :
+       change.cells.empty() ? std::vector{NeuronRange{0, source.own.size()}} : change.cells) {
+    const auto among = [&](std::size_t size) {
+      return size == 1 ? std::views::iota(0U, 1U) : std::views::iota(some.first, some.last);
+    };
+    for (const NeuronId index : among(rates.drawn.size())) source.rates.drawn[index] = rates[index];
+    for (const NeuronId index : among(windows))
+      source.windows[index] = {steps_covering(start[index], steps_),
+                               steps_covering(start[index] + duration[index], steps_)};
+    follow_rates(population, some);
   }
 }
 
@@ -63,11 +77,11 @@ std::span<float> Sources::added_rates(std::uint32_t population) {
   return source.added_rates;
 }
 
-void Sources::follow_rates(std::uint32_t population) {
+void Sources::follow_rates(std::uint32_t population, NeuronRange some) {
   Source& source = sources_[population];
   std::int32_t* own_limits = &source.limits[source.own.first - source.neurons.first];
   const double steps_in_second = 1000.0 * steps_;
-  for (NeuronId index = 0; index < source.own.size(); ++index) {
+  for (NeuronId index = some.first; index < some.last; ++index) {
     const double sum = source.rates[index] + (source.added_rates.empty() ? 0 : source.added_rates[index]);
     const double chances =
         std::clamp(sum, limits::kSourceRate.least, limits::kSourceRate.most) / steps_in_second * 0x1p31;

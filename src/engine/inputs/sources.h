@@ -31,9 +31,9 @@ class Sources {
   NeuronRange own(std::uint32_t population) const { return sources_[population].own; }
 
   // SpikeSourcePoisson. The rates that sensors add take effect with follow_rates().
-  void tune(std::uint32_t population, const Parameters& parameters);
+  void tune(std::uint32_t population, const Parameters& parameters, const ParameterChange& change = {});
   std::span<float> added_rates(std::uint32_t population);
-  void follow_rates(std::uint32_t population);
+  void follow_rates(std::uint32_t population) { follow_rates(population, {0, own(population).size()}); }
 
   // SpikeSourceArray. Besides its spikes, it fires the neurons whose bits are set in events().
   using Spikes = std::vector<std::pair<Step, NeuronId>>;  // in order, by their module's numbers
@@ -64,6 +64,7 @@ class Sources {
     std::vector<std::uint64_t> events;
   };
 
+  void follow_rates(std::uint32_t population, NeuronRange some);
   static NeuronId* fire_array(const Source& source, NeuronRange neurons, Step step, NeuronId* fired);
   NeuronId* fire_poisson(const Source& source, NeuronRange neurons, Step step, NeuronId* fired) const;
 

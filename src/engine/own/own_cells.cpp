@@ -87,15 +87,24 @@ OwnCells::Probed OwnCells::find_probed(const Model& model, ModuleId module) cons
   return probed;
 }
 
-void OwnCells::tune(const Parameters& parameters) {
+void OwnCells::tune(const Parameters& parameters, const ParameterChange& change) {
   std::vector<NeuronRange> changed;
   if (parameters_.empty()) {
     changed.push_back({0, slots_.size()});
     for (const std::string& name : cell_.parameters) parameters_.push_back(parameters[name]);
   }
   for (std::size_t index = 0; index < parameters_.size(); ++index) {
+    if (!change.names.empty() && !change.names.contains(cell_.parameters[index])) continue;
     Parameters::Values& before = parameters_[index];
     const Parameters::Values& now = parameters[cell_.parameters[index]];
+    if (!change.cells.empty() && now.drawn.size() > 1) {
+      before.drawn.resize(now.drawn.size(), before.drawn.front());
+      for (const NeuronRange cells : change.cells) {
+        std::copy_n(&now.drawn[cells.first], cells.size(), &before.drawn[cells.first]);
+        changed.push_back(cells);
+      }
+      continue;
+    }
     for_each_tile({0, slots_.size()}, [&](NeuronRange tile) {
       if (differ(before, now, tile)) changed.push_back(tile);
     });

@@ -23,7 +23,7 @@ class OwnCells {
   OwnCells(const OwnCells&) = delete;
   OwnCells& operator=(const OwnCells&) = delete;
 
-  void tune(const Parameters& parameters);
+  void tune(const Parameters& parameters, const ParameterChange& change);
   void set_initial_state(const Parameters& parameters, CellState& state);
 
   // As advance_cells. `fresh` has the sums of FreshInput, if a probe needs them. Throws RunError if a
