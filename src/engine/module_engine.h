@@ -108,7 +108,7 @@ class ModuleEngine final : public Engine {
   NeuronRange band_at(const Slice& slice, std::uint32_t slot) const {
     return overlap(slice.slots, layout_.rest_of_band(slot));
   }
-  Upcoming state_of(NeuronRange band) const;
+  Upcoming state_of(NeuronRange band, bool with_remainders) const;
   void fire_sources(Step step, const Slice& slice, Workspace& workspace, std::vector<NeuronId>& fired) const;
   void advance_band(Step step, const Slice& slice, NeuronRange band, Workspace& workspace,
                     std::vector<NeuronId>& fired, const LastInput& of_band = {}, BandSums* left = nullptr);

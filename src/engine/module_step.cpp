@@ -241,7 +241,7 @@ bool ModuleEngine::advance(Tick tick, Slice& slice, NeuronRange together, Worksp
   for (std::uint32_t index = *joined;; ++index, band = band_at(slice, band.last)) {
     std::uint64_t events = 0;
     if (!is_empty(band)) {
-      Upcoming upcoming = state_of(band);
+      Upcoming upcoming = state_of(band, true);
       events = delivery_.sum_band(rows, together, band, index > 0 && index == *joined, workspace.delivery,
                                   upcoming);
     }
@@ -275,6 +275,8 @@ void ModuleEngine::advance_round(Slice& slice) {
     harvest.events = 0;
   }
   harvest.before_round = is_last_round() ? 0 : harvest.fired.size();
+  const bool needs_remainders = !std::ranges::all_of(
+      slice.segments, [&](const Segment& segment) { return is_driven_hard(segment, present_step()); });
   const auto take_steps = [&](NeuronRange slots) {
     for (std::uint32_t within = step_; within < step_ + round_; ++within) {
       const Step step = tick * steps_ + within;
@@ -285,7 +287,7 @@ void ModuleEngine::advance_round(Slice& slice) {
       for (std::uint32_t slot = slots.first; slot < slots.last; slot = band_at(slice, slot).last) {
         const NeuronRange band = band_at(slice, slot);
         if (within == step_) slice.input->admit(band, step, round_);
-        Upcoming upcoming = state_of(within == step_ ? band : NeuronRange{band.first, band.first});
+        Upcoming upcoming = state_of(within == step_ ? band : NeuronRange{band.first, band.first}, needs_remainders);
         BandSums* const left =
             slice.input->has_separate_bands() ? &slice.input->sums_for(band, workspace.last_sums) : nullptr;
         harvest.events +=
@@ -312,9 +314,10 @@ void ModuleEngine::sum_ahead(const Slice& slice) {
   if (slice.input != nullptr && slice.input->has_separate_bands()) slice.input->sum_ahead();
 }
 
-Upcoming ModuleEngine::state_of(NeuronRange band) const {
+Upcoming ModuleEngine::state_of(NeuronRange band, bool with_remainders) const {
   const CellState& state = band_states_.at(band.first);
-  return {state.v() + band.first, band.size() * sizeof(float), state.arrays(),
+  const bool skips_last = !with_remainders && state.remainder(false) == state.array(state.arrays() - 1);
+  return {state.v() + band.first, band.size() * sizeof(float), state.arrays() - (skips_last ? 1 : 0),
           (state.array(1) - state.array(0)) * sizeof(float)};
 }
 
