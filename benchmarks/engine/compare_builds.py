@@ -56,6 +56,11 @@ def connected(rule: str) -> str:
     return sized(21_000, 1, step=0.1).replace("{fixed_outdegree = 1}", rule)
 
 
+def library(cell: str, receptor: str, weight: float) -> str:
+    text = sized(20_000, 300, cell, 0.1, weight=f'{weight}\nreceptor = "{receptor}"')
+    return re.sub("poisson = .*", f'poisson = {{rate = 500, weight = {weight}}}\nreceptor = "{receptor}"', text)
+
+
 def example(name: str) -> str:
     return (EXAMPLES / f"{name}.toml").read_text()
 
@@ -79,6 +84,8 @@ def engine_cases(folder: Path) -> Iterator[Case]:
         yield Case(f"{rule} at 0.1", partial(connected, rule), 3000)
     yield Case("region as equations", lambda: as_equations(survey.workload("region")))
     yield Case("Hodgkin-Huxley", partial(hodgkin_huxley, 4000))
+    for cell, receptor, size in [("IF_cond_ampa_nmda_gaba", "ampa", 0.002), ("GLIF", "syn1", 20), ("E-GLIF", "syn1", 1)]:
+        yield Case(cell, partial(library, cell, receptor, size), 400)
     yield Case("brunel", partial(example, "brunel"), 2000)
     yield Case("microcircuit", partial(example, "microcircuit"), 300)
 

@@ -146,9 +146,28 @@ class Assembler {
       instruction.operands[place - 1] = operand_of_.at(operands[place]);
       count_read(operands[place]);
     }
-    assembly_.code.push_back(instruction);
+    append(instruction, operands.back());
     accumulator_ = id;
     computed_.insert(id);
+  }
+
+  // Decoding an instruction takes about as long as carrying it out, so the commonest runs of them become one.
+  // The accumulator's value has been stored if it is needed again.
+  void append(const Instruction& next, NodeIndex operand) {
+    using enum Opcode;
+    std::vector<Instruction>& code = assembly_.code;
+    const auto follows = [&](Opcode opcode) { return !code.empty() && code.back().opcode == opcode; };
+    const auto join_as = [&](Opcode opcode) { code.back() = {opcode, {code.back().operands[0], next.operands[0]}}; };
+    if (next.opcode == kMultiply && follows(kLoad)) return join_as(kLoadProduct);
+    if (next.opcode == kAdd && follows(kMultiply)) return join_as(kMultiplyAdd);
+    if (next.opcode != kAdd || !follows(kLoadProduct) || code.size() < 2) return code.push_back(next);
+    Instruction& before = code[code.size() - 2];
+    const bool was_put_aside = before.opcode == kStore && reads_left_[operand] == 0 &&
+                               assembly_.operands[next.operands[0]].in_register == before.operands[0] &&
+                               std::ranges::count(code.back().operands, next.operands[0]) == 0;
+    if (!was_put_aside) return code.push_back(next);
+    before = {kAddProduct, code.back().operands};
+    code.pop_back();
   }
 
   static bool is_plain_zero(const equations::Node& node) {

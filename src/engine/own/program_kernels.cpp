@@ -85,13 +85,22 @@ HWY_NOINLINE bool narrow_one(double value, float* nearest, float* rest) {
 }
 
 void widen(std::span<double> values, Column nearest, const float* rests, std::uint32_t first) {
-  for (std::uint32_t at = 0; at < values.size(); at += kDoubles) {
-    Longs bits = hn::BitCast(kLong, as_doubles(nearest.at(first + at)));
-    if (rests != nullptr) {
-      const hn::Rebind<std::int32_t, TagOf<double>> counts;
-      bits = bits + hn::PromoteTo(kLong, hn::BitCast(counts, hn::Load(kFewFloats, rests + first + at)));
+  if (rests == nullptr) {
+    for (std::uint32_t at = 0; at < values.size(); at += kDoubles) put(as_doubles(nearest.at(first + at)), &values[at]);
+    return;
+  }
+  const hn::Rebind<std::int32_t, TagOf<double>> counts;
+  const float* const singles = nearest.at(first);
+  rests += first;
+  for (std::size_t line = 0; line < values.size(); line += kLanes) {
+    // A cell has more arrays than the processor follows by itself.
+    __builtin_prefetch(singles + line + kTileSlots, 0, 2);
+    __builtin_prefetch(rests + line + kTileSlots, 0, 2);
+#pragma GCC unroll 4
+    for (std::size_t at = line; at < line + kLanes; at += kDoubles) {
+      const Longs rest = hn::PromoteTo(kLong, hn::BitCast(counts, hn::Load(kFewFloats, rests + at)));
+      put(hn::BitCast(kDouble, hn::BitCast(kLong, as_doubles(singles + at)) + rest), &values[at]);
     }
-    put(hn::BitCast(kDouble, bits), &values[at]);
   }
 }
 
@@ -114,15 +123,23 @@ struct Accumulator {
   HWY_INLINE void apply(const auto& function) {
     for_each([&](Vector& a, std::size_t /*at*/) MYELIN_INLINE { a = function(a); });
   }
-  HWY_INLINE void combine(const ColumnOf<Number>& column, const auto& function) {
+  // Calls use(read), where read(at) gives the column's vector at that distance from `first`.
+  HWY_INLINE void reading(const ColumnOf<Number>& column, const auto& use) const {
     const Number* values = column.at(first);
-    if (column.mask == 0) {
-      const Vector shared = hn::Load(kTag, values);
-      apply([&](Vector a) MYELIN_INLINE { return function(a, shared); });
-    } else {
-      for_each([&](Vector& a, std::size_t at)
-                   MYELIN_INLINE { a = function(a, hn::Load(kTag, values + at)); });
-    }
+    if (column.mask == 0) return use([shared = hn::Load(kTag, values)](std::size_t /*at*/) MYELIN_INLINE { return shared; });
+    use([values](std::size_t at) MYELIN_INLINE { return hn::Load(kTag, values + at); });
+  }
+  HWY_INLINE void combine(const ColumnOf<Number>& column, const auto& function) {
+    reading(column, [&](const auto& b) MYELIN_INLINE {
+      for_each([&](Vector& a, std::size_t at) MYELIN_INLINE { a = function(a, b(at)); });
+    });
+  }
+  HWY_INLINE void combine(const ColumnOf<Number>& one, const ColumnOf<Number>& other, const auto& function) {
+    reading(one, [&](const auto& b) MYELIN_INLINE {
+      reading(other, [&](const auto& c) MYELIN_INLINE {
+        for_each([&](Vector& a, std::size_t at) MYELIN_INLINE { a = function(a, b(at), c(at)); });
+      });
+    });
   }
   HWY_INLINE void select(const ColumnOf<Number>& then, const ColumnOf<Number>& otherwise) {
     for_each([&](Vector& a, std::size_t at) MYELIN_INLINE {
@@ -211,6 +228,9 @@ struct Accumulator {
 #define MYELIN_OF_TWO(result)               \
   accumulator.combine(columns[operands[0]], \
                       []([[maybe_unused]] Vector a, Vector b) MYELIN_INLINE { return result; })
+#define MYELIN_OF_THREE(result)                                   \
+  accumulator.combine(columns[operands[0]], columns[operands[1]], \
+                      []([[maybe_unused]] Vector a, Vector b, Vector c) MYELIN_INLINE { return result; })
 
 template <class Number, std::uint32_t kVectors>
 HWY_NOINLINE bool interpret(std::span<const Instruction> code, std::uint32_t first, const auto& lanes,
@@ -246,6 +266,9 @@ HWY_NOINLINE bool interpret(std::span<const Instruction> code, std::uint32_t fir
       case kAtMost: MYELIN_OF_TWO(hn::IfThenElse(b < a, b, a)); break;
       case kAtLeast: MYELIN_OF_TWO(hn::IfThenElse(a < b, b, a)); break;
       case kSelect: accumulator.select(columns[operands[0]], columns[operands[1]]); break;
+      case kLoadProduct: MYELIN_OF_THREE(b * c); break;
+      case kAddProduct: MYELIN_OF_THREE(b * c + a); break;
+      case kMultiplyAdd: MYELIN_OF_THREE(a * b + c); break;
       case kNegate: MYELIN_OF_ONE(hn::Xor(a, hn::Set(kTag, -0.0F))); break;
       case kAbs: MYELIN_OF_ONE(magnitude(a)); break;
       case kSqrt: MYELIN_OF_ONE(hn::Sqrt(a)); break;
@@ -269,6 +292,7 @@ HWY_NOINLINE bool interpret(std::span<const Instruction> code, std::uint32_t fir
 
 #undef MYELIN_OF_ONE
 #undef MYELIN_OF_TWO
+#undef MYELIN_OF_THREE
 
 // For a few slots, one vector at a time.
 template <class Number>

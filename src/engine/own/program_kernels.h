@@ -34,6 +34,10 @@ enum class Opcode : std::uint8_t {
   kAtLeast,
   // The accumulator chooses between two columns.
   kSelect,
+  // These take two columns, and round as the instructions that they stand for.
+  kLoadProduct,
+  kAddProduct,
+  kMultiplyAdd,
   // These have no operand.
   kNegate,
   kAbs,
