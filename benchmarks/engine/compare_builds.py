@@ -52,13 +52,21 @@ def sized(cells: int, fan_out: int, cell: str = "IF_curr_exp", step: float = 1, 
     return f"step = {step}\n" + text.replace(f"size = {survey.NEURONS}\n", f"size = {cells}\n")
 
 
+def alone(cells: int, cell: str, step: float) -> str:
+    """With their noise, but no synapses and a single source."""
+    text = survey.driven("", cell, cells=cells)
+    return f"step = {step}\n" + text.replace(f"size = {survey.NEURONS}\n", "size = 1\n")
+
+
 def connected(rule: str) -> str:
     return sized(21_000, 1, step=0.1).replace("{fixed_outdegree = 1}", rule)
 
 
 def library(cell: str, receptor: str, weight: float) -> str:
     text = sized(20_000, 300, cell, 0.1, weight=f'{weight}\nreceptor = "{receptor}"')
-    return re.sub("poisson = .*", f'poisson = {{rate = 500, weight = {weight}}}\nreceptor = "{receptor}"', text)
+    return re.sub(
+        "poisson = .*", f'poisson = {{rate = 500, weight = {weight}}}\nreceptor = "{receptor}"', text
+    )
 
 
 def example(name: str) -> str:
@@ -75,7 +83,7 @@ def engine_cases(folder: Path) -> Iterator[Case]:
             yield Case(f"{cells} x {fan_out} at {step}", partial(sized, cells, fan_out, step=step), ticks, 32)
     for cell in [*BUILT_IN, "EIF_cond_exp_isfa_ista"]:
         yield Case(f"{cell} at 0.1", partial(sized, 47_000, 600, cell, 0.1), 1000)
-        yield Case(f"{cell} at 0.25, sparse", partial(sized, 130_000, 30, cell, 0.25), 1000)
+        yield Case(f"{cell} alone at 0.25", partial(alone, 130_000, cell, 0.25), 1500)
     for weight in ("0.01", "{uniform = [0, 0.02]}", "{normal = [0.01, 0.008]}", "{lognormal = [0.01, 0.01]}"):
         yield Case(f"{weight} at 0.1", partial(sized, 33_000, 3000, step=0.1, weight=weight), 1000)
     for delay in ("0.1", "1.5", "{uniform = [0.1, 20]}", "{normal = [2, 1]}"):
@@ -84,7 +92,11 @@ def engine_cases(folder: Path) -> Iterator[Case]:
         yield Case(f"{rule} at 0.1", partial(connected, rule), 3000)
     yield Case("region as equations", lambda: as_equations(survey.workload("region")))
     yield Case("Hodgkin-Huxley", partial(hodgkin_huxley, 4000))
-    for cell, receptor, size in [("IF_cond_ampa_nmda_gaba", "ampa", 0.002), ("GLIF", "syn1", 20), ("E-GLIF", "syn1", 1)]:
+    for cell, receptor, size in [
+        ("IF_cond_ampa_nmda_gaba", "ampa", 0.002),
+        ("GLIF", "syn1", 20),
+        ("E-GLIF", "syn1", 1),
+    ]:
         yield Case(cell, partial(library, cell, receptor, size), 400)
     yield Case("brunel", partial(example, "brunel"), 2000)
     yield Case("microcircuit", partial(example, "microcircuit"), 300)

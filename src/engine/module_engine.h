@@ -115,7 +115,7 @@ class ModuleEngine final : public Engine {
   bool add_last_input(const Segment& segment, Step taken_in, Workspace& workspace, CellState& state,
                       LastInput& last) const;
   bool is_driven_hard(const Segment& segment, Step taken_in) const {
-    return taken_in >= first_tick_ * steps_ && segment.stimuli.strong_noises.is_any_on(taken_in);
+    return taken_in >= first_tick_ * steps_ && !segment.stimuli.strong_on_all.on(taken_in).empty();
   }
   void deal_by_step(std::span<const NeuronId> spikes);
   void close_step(Step step, const std::vector<NeuronId>& fired);

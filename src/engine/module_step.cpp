@@ -67,6 +67,7 @@ struct ModuleEngine::Workspace {
 };
 
 void ModuleEngine::step(const Intake& intake, TickOutput& output, Parallel& parallel) {
+  const FloatMode mode;  // which makes the stages' own cheap
   MYELIN_CHECK(opened_ == tick_);
   const unsigned threads = std::min(parallel.width(), threads_);
   const auto share_out = [&](std::size_t count, const auto& body) {
@@ -287,7 +288,8 @@ void ModuleEngine::advance_round(Slice& slice) {
       for (std::uint32_t slot = slots.first; slot < slots.last; slot = band_at(slice, slot).last) {
         const NeuronRange band = band_at(slice, slot);
         if (within == step_) slice.input->admit(band, step, round_);
-        Upcoming upcoming = state_of(within == step_ ? band : NeuronRange{band.first, band.first}, needs_remainders);
+        Upcoming upcoming =
+            state_of(within == step_ ? band : NeuronRange{band.first, band.first}, needs_remainders);
         BandSums* const left =
             slice.input->has_separate_bands() ? &slice.input->sums_for(band, workspace.last_sums) : nullptr;
         harvest.events +=
@@ -375,12 +377,16 @@ void ModuleEngine::advance_band(Step step, const Slice& slice, NeuronRange band,
     const bool is_driven = is_driven_hard(*segment, taken_in);
     if (is_driven && !is_driven_hard(*segment, taken_in - 1))
       std::fill_n(state.remainder(false) + slots.first, slots.size(), 0);
+    const bool are_some_driven =
+        !is_driven && taken_in >= first_tick_ * steps_ && !stimuli.strong_on_some.on(taken_in).empty();
+    if (are_some_driven) stimuli_.clear_remainders(stimuli, taken_in, slots, state);
     NeuronId* const spikes = workspace.fired.data();
     fired.insert(fired.end(), spikes,
                  group->own ? group->own->advance(step, slots, currents, state,
                                                   fresh_input_ ? &fresh_input_->state() : nullptr, spikes)
                             : advance_cells(*group, slots, currents, state, spikes, is_left ? &last : nullptr,
                                             is_driven));
+    if (are_some_driven) stimuli_.clear_remainders(stimuli, taken_in, slots, state);
   }
   if (left != nullptr) left->end();
   if (precedes_digest(tick) && step + 1 == (tick + 1) * steps_) {

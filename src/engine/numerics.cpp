@@ -15,6 +15,7 @@ namespace {
 
 // Every exception masked, rounding to nearest, denormal inputs and results zero.
 constexpr std::uint32_t kMxcsr = 0x9fc0;
+constexpr std::uint32_t kFlags = 0x3f;  // of exceptions that have occurred
 
 template <std::size_t kTerms>
 double polynomial(const std::array<double, kTerms>& terms, double x) {
@@ -66,7 +67,12 @@ double exp_moment(int power, double x) {
 
 double log1p(double x) { return std::abs(x) < 0.25 ? small_log1p(x) : log(1 + x); }
 
-FloatMode::FloatMode() : before_(_mm_getcsr()) { _mm_setcsr(kMxcsr); }
-FloatMode::~FloatMode() { _mm_setcsr(before_); }
+FloatMode::FloatMode() : before_(_mm_getcsr()) {
+  if ((before_ & ~kFlags) != kMxcsr) _mm_setcsr(kMxcsr);
+}
+
+FloatMode::~FloatMode() {
+  if ((before_ & ~kFlags) != kMxcsr) _mm_setcsr(before_);
+}
 
 }  // namespace myelin::engine

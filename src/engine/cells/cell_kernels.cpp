@@ -183,7 +183,7 @@ struct Scattered {
 // Advances the slots in a list by substeps, and leaves in it the neurons that fire.
 template <class Equations, bool kKeeps, bool kVaries>
 HWY_NOINLINE NeuronId* take_substeps(const CellGroup& group, Column currents, CellState& state,
-                                     std::span<std::uint32_t> list) {
+                                     std::span<std::uint32_t> list, bool clears_remainders) {
   struct Gathered {
     Ints slots;
     Neurons<kKeeps> neurons;
@@ -222,6 +222,7 @@ HWY_NOINLINE NeuronId* take_substeps(const CellGroup& group, Column currents, Ce
     for (std::size_t at = first; Gathered & vector : vectors) {
       const Mask real = hn::FirstN(kFloat, std::min<std::size_t>(list.size() - at, kWidth));
       const Mask spikes = hn::And(real, Equations::finish(vector.neurons, terms_of(vector)));
+      if (clears_remainders) vector.neurons.v_remainder.keep_where(hn::FirstN(kFloat, 0));
       cells.store(vector.neurons, [&](Floats values, float* array) MYELIN_INLINE {
         hn::ScatterIndex(values, kFloat, array, vector.slots);
       });
@@ -280,7 +281,11 @@ HWY_NOINLINE NeuronId* advance_range(const CellGroup& group, NeuronRange slots, 
   if constexpr (Equations::kSubsteps > 0) {
     const std::span list(
         fired, advance_calm<Equations, kKeeps, kVaries, kTakes>(group, slots, currents, state, fired, last));
-    return list.empty() ? fired : take_substeps<Equations, kKeeps, kVaries>(group, currents, state, list);
+    if (list.empty()) return fired;
+    // Cells that are driven hard still keep a remainder from one substep to the next.
+    return group.keeps_remainders
+               ? take_substeps<Equations, true, kVaries>(group, currents, state, list, !kKeeps)
+               : take_substeps<Equations, false, kVaries>(group, currents, state, list, false);
   } else {
     Cells<Equations, kKeeps, kVaries> cells(group, currents, state);
     Taker<kTakes> taker(last, slots);

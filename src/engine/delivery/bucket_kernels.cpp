@@ -100,8 +100,15 @@ class WordQueuer {
   void draw_waits(const BandedStrip& strip, std::span<const std::uint32_t> words,
                   std::uint32_t* waits) const {
     if (!strip.delays.is_uniform()) return strip.delays.draw_all(words, width_, waits);
-    for (const std::uint64_t count = strip.waits; const std::uint32_t word : words)
-      *waits++ = word * width_ * count >> 32U;
+    const std::uint32_t width = width_;
+    const std::uint64_t count = strip.waits;
+    for (std::size_t first = 0; first < words.size(); first += kLanes) {
+      // The compiler makes vector code of this.
+      std::array<std::uint32_t, kLanes> some;
+      std::memcpy(some.data(), &words[first], sizeof some);
+      for (std::uint32_t& word : some) word = word * width * count >> 32U;
+      std::memcpy(waits + first, some.data(), sizeof some);
+    }
   }
 
   Vector vectors_[kAtOnce + kAbreast];

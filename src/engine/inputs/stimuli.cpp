@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <cstring>
+#include <numbers>
 #include <utility>
 
 #include "base/errors.h"
@@ -40,6 +41,7 @@ double rise_in_step(const Stimulus& stimulus, const Population& population, std:
   const auto mean = [&](const char* name) { return population.params.at(name).mean(); };
   double rise = stimulus.rate / 1000 / steps * std::max(stimulus.amplitude, 0.0);
   if (cell.synapse != SynapseKind::kDelta) rise *= mean("tau_syn_E") / mean("cm");
+  if (cell.synapse == SynapseKind::kAlpha) rise *= std::numbers::e;
   return cell.has_conductances() ? rise * (mean("e_rev_E") - mean("v_rest")) : rise;
 }
 
@@ -98,19 +100,29 @@ Stimuli::Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module
 
 Stimuli::Selection Stimuli::select(NeuronRange slots) const {
   constexpr double kStrongRise = 0.01;  // 10,000 times what a step rounds off within 32 mV of rest
-  std::vector<Timetable::Entry> strong;
+  std::vector<Timetable::Entry> on_all;
+  std::vector<Timetable::Entry> on_some;
   for (const std::uint32_t index : reaching(noises_, slots)) {
     const Noise& noise = noises_[index];
     const std::size_t population = layout_.population_at(slots.first);
     const NeuronRange whole = layout_.slots_of_population(population);
     std::uint32_t covered = 0;
     noise.slots.for_each(whole, [&](Runs::Run run) { covered += run.slots.size(); });
-    if (numerics_ >= 4 && steps_ > 1 && covered == whole.size() &&
+    if (numerics_ >= 4 && steps_ > 1 &&
         rise_in_step(noise.spec, layout_.module().populations[population], steps_) >= kStrongRise)
-      strong.push_back({&noise.spec, index});
+      (covered == whole.size() ? on_all : on_some).push_back({&noise.spec, index});
   }
   return {timetable(noises_, slots), timetable(currents_, slots), reaching(sensors_, slots),
-          Timetable(std::move(strong))};
+          Timetable(std::move(on_all)), Timetable(std::move(on_some))};
+}
+
+void Stimuli::clear_remainders(const Selection& selection, Step step, NeuronRange slots,
+                               CellState& state) const {
+  for (const std::uint32_t index : selection.strong_on_some.on(step)) {
+    noises_[index].slots.for_each(slots, [&](Runs::Run run) {
+      std::fill_n(state.remainder(false) + run.slots.first, run.slots.size(), 0);
+    });
+  }
 }
 
 void Stimuli::hold(const std::vector<std::vector<float>>& samples) {

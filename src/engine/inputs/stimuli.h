@@ -20,9 +20,10 @@ class Stimuli {
     Timetable noises;
     Timetable currents;
     std::vector<std::uint32_t> sensors;
-    // Those that move all of the population so far in a step that rounding `v` is nothing beside it. It then
-    // keeps no remainder, which would be a quarter of the state that each step reads and writes.
-    Timetable strong_noises;
+    // Noises that move `v` so far in a step that rounding is nothing beside it. Their cells begin and end
+    // such a step without a remainder. If those are the whole population, that array is not even read.
+    Timetable strong_on_all;
+    Timetable strong_on_some;
   };
 
   Stimuli(const Model& model, const ModuleWiring& wiring, ModuleId module, const SlotLayout& layout,
@@ -49,6 +50,8 @@ class Stimuli {
   // band.
   std::optional<Addend> noise_as_addend(const Selection& selection, Step step, NeuronRange slots,
                                         std::uint16_t* scratch) const;
+  // Those of the cells under `strong_on_some`.
+  void clear_remainders(const Selection& selection, Step step, NeuronRange slots, CellState& state) const;
   // The whole current into each slot, given held() as it was in that step. `scratch` has room for a band.
   Column currents(const Selection& selection, Step step, std::span<const float> held, NeuronRange slots,
                   const Column& offsets, float* scratch) const;

@@ -1,6 +1,7 @@
 #include "engine/inputs/timetable.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace myelin::engine {
 namespace {
@@ -32,11 +33,18 @@ void collect(std::span<const Entry> tree, Step step, std::vector<std::uint32_t>&
 }  // namespace
 
 Timetable::Timetable(std::vector<Entry> entries) : entries_(std::move(entries)) {
+  const auto has_window = [](const Entry& entry) {
+    return entry.stimulus->start != 0 || entry.stimulus->stop != INT64_MAX;
+  };
+  if (std::ranges::none_of(entries_, has_window)) {
+    for (const Entry& entry : std::exchange(entries_, {})) always_.push_back(entry.index);
+    std::ranges::sort(always_);
+  }
   std::ranges::stable_sort(entries_, {}, [](const Entry& entry) { return entry.stimulus->start; });
   note_last_stops(entries_);
 }
 
-std::span<const std::uint32_t> Timetable::on(Step step) const {
+std::span<const std::uint32_t> Timetable::search(Step step) const {
   thread_local std::vector<std::uint32_t> found;
   found.clear();
   collect(entries_, step, found);

@@ -157,7 +157,9 @@ class Assembler {
     using enum Opcode;
     std::vector<Instruction>& code = assembly_.code;
     const auto follows = [&](Opcode opcode) { return !code.empty() && code.back().opcode == opcode; };
-    const auto join_as = [&](Opcode opcode) { code.back() = {opcode, {code.back().operands[0], next.operands[0]}}; };
+    const auto join_as = [&](Opcode opcode) {
+      code.back() = {opcode, {code.back().operands[0], next.operands[0]}};
+    };
     if (next.opcode == kMultiply && follows(kLoad)) return join_as(kLoadProduct);
     if (next.opcode == kAdd && follows(kMultiply)) return join_as(kMultiplyAdd);
     if (next.opcode != kAdd || !follows(kLoadProduct) || code.size() < 2) return code.push_back(next);

@@ -86,7 +86,8 @@ HWY_NOINLINE bool narrow_one(double value, float* nearest, float* rest) {
 
 void widen(std::span<double> values, Column nearest, const float* rests, std::uint32_t first) {
   if (rests == nullptr) {
-    for (std::uint32_t at = 0; at < values.size(); at += kDoubles) put(as_doubles(nearest.at(first + at)), &values[at]);
+    for (std::uint32_t at = 0; at < values.size(); at += kDoubles)
+      put(as_doubles(nearest.at(first + at)), &values[at]);
     return;
   }
   const hn::Rebind<std::int32_t, TagOf<double>> counts;
@@ -126,7 +127,8 @@ struct Accumulator {
   // Calls use(read), where read(at) gives the column's vector at that distance from `first`.
   HWY_INLINE void reading(const ColumnOf<Number>& column, const auto& use) const {
     const Number* values = column.at(first);
-    if (column.mask == 0) return use([shared = hn::Load(kTag, values)](std::size_t /*at*/) MYELIN_INLINE { return shared; });
+    if (column.mask == 0)
+      return use([shared = hn::Load(kTag, values)](std::size_t /*at*/) MYELIN_INLINE { return shared; });
     use([values](std::size_t at) MYELIN_INLINE { return hn::Load(kTag, values + at); });
   }
   HWY_INLINE void combine(const ColumnOf<Number>& column, const auto& function) {

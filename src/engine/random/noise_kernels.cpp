@@ -183,15 +183,45 @@ void normal(const Key& key, Step step, NeuronRange slots, float scale, float* va
 
 NeuronId* fire(const std::int32_t* limits, NeuronRange indices, const Key& key, Step step, NeuronId first,
                NeuronId* fired) {
-  alignas(64) std::uint32_t drawn[kChunk];
-  for_each_chunk(indices, [&](NeuronRange part, std::uint32_t start) MYELIN_INLINE {
-    fill(key, counter_of(start, 0, step), drawn, part.last - start);
-    for_each_vector(part, [&](std::uint32_t index, const auto& lanes) MYELIN_INLINE {
-      const Ints halved = hn::BitCast(kInt, hn::ShiftRight<1>(hn::Load(kWord, drawn + (index - start))));
-      const Mask fires = hn::Not(hn::RebindMask(kFloat, halved > hn::Load(kInt, limits + index)));
-      fired = append_fired(lanes.within(fires), first + index, fired);
+  const auto misses = [limits](Words words, std::uint32_t index) MYELIN_INLINE {
+    return hn::RebindMask(kFloat,
+                          hn::BitCast(kInt, hn::ShiftRight<1>(words)) > hn::Load(kInt, limits + index));
+  };
+  const auto fire_any = [&](NeuronRange some) MYELIN_INLINE {
+    alignas(64) std::uint32_t drawn[kChunk];
+    for_each_chunk(some, [&](NeuronRange part, std::uint32_t start) MYELIN_INLINE {
+      fill(key, counter_of(start, 0, step), drawn, part.last - start);
+      for_each_vector(part, [&](std::uint32_t index, const auto& lanes) MYELIN_INLINE {
+        const Mask fires = hn::Not(misses(hn::Load(kWord, drawn + (index - start)), index));
+        fired = append_fired(lanes.within(fires), first + index, fired);
+      });
     });
-  });
+  };
+#if HWY_TARGET <= HWY_SSE4
+  // Few sources fire in a step, so several vectors share a test.
+  constexpr std::uint32_t kTogether = kAbreast * kWidth;
+  if (std::uint32_t at = round_up(indices.first, kLanes); at + kTogether <= indices.last) {
+    if (indices.first < at) fire_any({indices.first, at});
+    Generator generator(key, counter_of(at, 0, step), WithoutStarts{});
+    generator.unswitched([&]() MYELIN_INLINE {
+      for (; at + kTogether <= indices.last; at += kTogether) {
+        Words words[kAbreast];
+        generator.next(words);
+        Mask missed[kAbreast];
+        Mask always = Whole::mask();
+#pragma GCC unroll 4
+        for (std::uint32_t each = 0; each < kAbreast; ++each)
+          always = hn::And(always, missed[each] = misses(words[each], at + each * kWidth));
+        if (HWY_LIKELY(hn::AllTrue(kFloat, always))) continue;
+#pragma GCC unroll 4
+        for (std::uint32_t each = 0; each < kAbreast; ++each)
+          fired = append_lanes(hn::Not(missed[each]), first + at + each * kWidth, fired);
+      }
+    });
+    indices.first = at;
+  }
+#endif
+  if (!is_empty(indices)) fire_any(indices);
   return fired;
 }
 

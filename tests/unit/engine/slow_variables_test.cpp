@@ -70,6 +70,27 @@ TEST(SlowVariable, ABuiltInCellReachesItsGoalAtAnyStep) {
   }
 }
 
+// Such cells keep no remainder, and it is not even read if they are the whole population.
+TEST(SlowVariable, AStrongDriveActsAlikeOnSomeCellsAndOnAll) {
+  for (const std::string cell :
+       {"IF_curr_exp", "IF_curr_alpha", "IF_curr_delta", "IF_cond_exp", "IF_cond_alpha"}) {
+    const auto under = [&](const char* driven) {
+      const std::string drive = fmt::format("poisson = {{rate = 9000, weight = {}}}\nstart = 5\nstop = 60",
+                                            cell.starts_with("IF_cond") ? 0.01 : 0.3);
+      return simulate("step = 0.1\n" + module("m") + population("p", 70, cell, "i_offset = 0.5") +
+                          stimulus(driven, drive) + probe("m.p[3:40]"),
+                      500);
+    };
+    const Trace all = under("m.p");
+    const Trace some = under("m.p[3:40]");
+    std::size_t spikes = 0;
+    for (std::size_t tick = 0; tick < all.ticks.size(); spikes += some.ticks[tick++].fired.size())
+      ASSERT_TRUE(all.ticks[tick].probes == some.ticks[tick].probes) << cell << ", tick " << tick;
+    EXPECT_GT(spikes, 37) << cell;
+    EXPECT_NEAR(all.probed(499), -55, 1e-5) << cell;
+  }
+}
+
 TEST(SlowVariable, AdaptationDecaysAtAFineStep) {
   const Trace trace = simulate(
       "step = 0.01\n" + module("m") +
