@@ -1,4 +1,6 @@
 // Trials in the calling process.
+#include <chrono>
+
 #include "fork/local_run.h"
 #include "interventions.h"
 #include "model/load.h"
@@ -10,6 +12,7 @@ namespace {
 struct HeldTrial {
   std::shared_ptr<const Model> model;
   std::unique_ptr<LocalRun> run;
+  std::optional<std::chrono::duration<double>> tick_time;  // in its last step
 };
 
 struct HeldModel {
@@ -37,9 +40,26 @@ void supply(HeldTrial& trial, Tick ticks, const std::map<std::string, Sample>& s
   trial.run->supply(std::move(samples));
 }
 
+// Handing the GIL to a thread that sleeps takes longer than a short step does.
+bool advance(HeldTrial& trial, Tick end, double timeout) {
+  constexpr std::chrono::microseconds kShortStep(100);
+  const auto timed = [&] {
+    const Tick first = trial.run->tick();
+    const auto began = std::chrono::steady_clock::now();
+    const bool is_there = trial.run->run_until(end, to_nanos(timeout));
+    trial.tick_time =
+        (std::chrono::steady_clock::now() - began) / std::max<Tick>(trial.run->tick() - first, 1);
+    return is_there;
+  };
+  if (!trial.tick_time || *trial.tick_time * (end - trial.run->tick()) > kShortStep)
+    return without_gil(timed);
+  const DefaultFloatMode mode;
+  return timed();
+}
+
 // Each actuator's values in the last tick, or None if the time ran out first.
 py::object run_until(HeldTrial& trial, Tick tick, double timeout) {
-  if (!without_gil([&] { return trial.run->run_until(tick, to_nanos(timeout)); })) return py::none();
+  if (!advance(trial, tick, timeout)) return py::none();
   py::dict values;
   for (std::size_t index = 0; const Actuator& actuator : trial.model->actuators) {
     const std::vector<float>& all = trial.run->record().actuators[index++];

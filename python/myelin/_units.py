@@ -14,6 +14,8 @@ _MARKS = ("dimensionality", "is_dimensionless", "to_value")
 
 def bare(value: Any) -> Any:
     """For a model, in which all times are in ms. Other units depend on the cell, so none is converted."""
+    if type(value) in _BARE_TYPES or (type(value) is np.ndarray and value.dtype.kind == "f"):
+        return value  # at once, since a closed loop comes here at every step
     return for_each_part(value, lambda part: in_units(part, ("ms",), ("mV", "Hz")))
 
 

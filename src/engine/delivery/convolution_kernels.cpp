@@ -24,13 +24,14 @@ class Convolver {
         shift_(shift) {}
 
   std::uint64_t add(std::span<const std::uint32_t> sources) {
-    const std::uint32_t rows = taps_.to.rows;
-    // Counting through all maps.
-    const std::uint32_t first = strip_.first / taps_.to.columns;
-    const std::uint32_t last = (strip_.last - 1) / taps_.to.columns + 1;
-    for (std::uint32_t map = first / rows; map * rows < last; ++map) {
-      const NeuronRange some = overlap({first, last}, {map * rows, (map + 1) * rows});
-      add_to_map(sources, map, {some.first - map * rows, some.last - map * rows});
+    // Synapses onto another part's targets are only counted.
+    for (const NeuronRange some :
+         {NeuronRange{strip_.first, wanted_.first}, wanted_, {wanted_.last, strip_.last}}) {
+      for (std::uint32_t first = some.first; first < some.last;) {
+        const Patch patch = patch_at({first, some.last});
+        add_to_patch(sources, patch);
+        first += patch.rows.size() * patch.columns.size();
+      }
     }
     return events_;
   }
@@ -38,81 +39,139 @@ class Convolver {
  private:
   static constexpr hn::CappedTag<std::uint32_t, Taps::kRunLanes> kRun{};
 
+  // Whole rows of a map, or a part of one row.
+  struct Patch {
+    std::uint32_t map;
+    NeuronRange rows;
+    NeuronRange columns;
+    bool is_wanted;
+  };
+  // What the sources of one row have in common in a patch: their runs there, from the lowest row up.
+  struct Stack {
+    std::int64_t first_target;  // of that row
+    std::size_t first_run;      // of phase 0
+    std::uint32_t runs;
+  };
+
   NeuronRange within_group(NeuronRange slots) const {
     return {slots.first - first_slot_, slots.last - first_slot_};
   }
 
-  // Passes over the sources that cannot reach those rows.
-  void add_to_map(std::span<const std::uint32_t> sources, std::uint32_t map, NeuronRange rows) {
+  // The largest with which those targets begin.
+  Patch patch_at(NeuronRange targets) const {
+    const auto [rows, columns, maps] = taps_.to;
+    const std::uint32_t map = targets.first / columns / rows;
+    const std::uint32_t row = targets.first / columns % rows;
+    const std::uint32_t column = targets.first % columns;
+    const std::uint32_t whole = column > 0 ? 0 : std::min(targets.size() / columns, rows - row);
+    return {map,
+            {row, row + std::max(whole, 1U)},
+            {column, std::min(column + targets.size(), columns)},
+            targets.first - wanted_.first < wanted_.size()};
+  }
+
+  // Passes over the sources whose rows cannot reach it.
+  void add_to_patch(std::span<const std::uint32_t> sources, const Patch& patch) {
     const Shape from = taps_.from;
     const auto source_row = [&](std::int64_t row, std::int64_t entry) -> std::uint32_t {
       return std::clamp<std::int64_t>(row * taps_.rows.stride + entry - taps_.rows.padding, 0, from.rows);
     };
-    const NeuronRange heard = {source_row(rows.first, 0), source_row(rows.last - 1, taps_.rows.size)};
-    for (auto next = sources.begin(); next != sources.end();) {
-      const Taps::Reach reach = taps_.reach_of(*next);
-      if (reach.source_row - heard.first < heard.size()) {
-        add_source(reach, map, rows);
-        ++next;
+    const NeuronRange heard = {source_row(patch.rows.first, 0),
+                               source_row(patch.rows.last - 1, taps_.rows.size)};
+    const bool is_plain = taps_.columns.stride == 1 && taps_.width == hn::MaxLanes(kRun);
+    const std::uint32_t* const end = sources.data() + sources.size();
+    for (const std::uint32_t* next = sources.data(); next != end;) {
+      const Taps::Down down = taps_.down_from(*next);
+      if (down.source_row - heard.first >= heard.size()) {
+        const std::uint32_t map = down.map + (down.source_row < heard.first ? 0 : 1);
+        next = std::lower_bound(next, end, (map * from.rows + heard.first) * from.columns);
         continue;
       }
-      const std::uint32_t source_map = reach.map + (reach.source_row < heard.first ? 0 : 1);
-      next = std::lower_bound(next, sources.end(), (source_map * from.rows + heard.first) * from.columns);
+      const std::int32_t top =
+          std::max(down.row + 1 - down.runs, static_cast<std::int32_t>(patch.rows.first));
+      const std::int32_t bottom = std::min(down.row, static_cast<std::int32_t>(patch.rows.last) - 1);
+      const Stack stack{(std::int64_t{patch.map} * taps_.to.rows + bottom) * taps_.to.columns,
+                        top > bottom ? 0 : taps_.run_of(down, patch.map, bottom),
+                        static_cast<std::uint32_t>(std::max(bottom + 1 - top, 0))};
+      next = is_plain ? add_row<true>(next, end, down.first_source, patch, stack)
+                      : add_row<false>(next, end, down.first_source, patch, stack);
     }
   }
 
-  HWY_INLINE void add_source(const Taps::Reach& reach, std::uint32_t map, NeuronRange rows) {
-    const std::int32_t top = std::max(reach.row + 1 - reach.runs, static_cast<std::int32_t>(rows.first));
-    const std::int32_t bottom = std::min(reach.row, static_cast<std::int32_t>(rows.last) - 1);
-    if (top > bottom) return;
+  // Takes the sources of one row, and returns the next. Plain runs are one vector, and all of one phase.
+  template <bool kPlain>
+  HWY_INLINE const std::uint32_t* add_row(const std::uint32_t* next, const std::uint32_t* end,
+                                          std::uint32_t first_source, const Patch& patch,
+                                          const Stack& stack) {
     const std::int64_t columns = taps_.to.columns;
-    const std::int64_t width = taps_.width;
-    const bool is_inside = reach.column >= 0 && reach.column + std::int64_t{taps_.length} <= columns;
-    const std::int64_t least = wanted_.first;
-    const std::int64_t most = is_inside ? wanted_.last - width : -1;
+    const std::int64_t length = taps_.length;
+    const std::int64_t width = kPlain ? hn::MaxLanes(kRun) : taps_.width;
     const std::size_t step = taps_.run_step();
-    const std::uint32_t* const weights = taps_.weights.data();
-    const std::uint32_t* const sizes = taps_.sizes.data();
-    std::uint32_t* const sums = sums_;
+    const std::uint32_t runs = stack.runs;
+    const std::int64_t least = patch.columns.first;
+    const std::int64_t past = patch.columns.last;
+    // A run's padding may lie over the next targets, if those have sums.
+    const std::int64_t most =
+        patch.is_wanted ? std::min(past - length, wanted_.last - width - stack.first_target) : -1;
+    const std::uint32_t* const weights = &taps_.weights[stack.first_run * width];
+    const std::uint32_t* const sizes = &taps_.sizes[stack.first_run];
+    const auto size_of = [&](std::uint32_t phase) {
+      std::uint32_t size = 0;
+      for (std::uint32_t run = 0; run < runs; ++run) size += sizes[run * step + phase];
+      return size;
+    };
+    const std::uint32_t plain_size = kPlain ? size_of(0) : 0;
+    const std::uint32_t last_source = first_source + taps_.from.columns;
+    const std::int32_t first_column = taps_.across_from(0).column;
+    std::uint32_t* const sums = sums_ + stack.first_target;
     const auto shift = hn::Set(kRun, shift_);
-    const std::int64_t last_start = (std::int64_t{map} * taps_.to.rows + bottom) * columns + reach.column;
-
-    auto bits = hn::Zero(kRun);
+    const hn::RebindToSigned<decltype(kRun)> whole;
     std::uint64_t events = 0;
-    std::size_t run = taps_.first_run(reach, map) + (reach.row - bottom) * step;
-    std::int64_t start = last_start;
-    for (std::int32_t row = bottom; row >= top; --row, run += step, start -= columns) {
-      if (start < least || start > most) [[unlikely]] {
-        add_clipped(run, map, row, reach.column);
+    for (; next != end && *next < last_source; ++next) {
+      const std::uint32_t place = *next - first_source;
+      const auto [column, phase] = kPlain ? Taps::Across{first_column + static_cast<std::int32_t>(place), 0}
+                                          : taps_.across_from(place);
+      if (!kPlain && phase >= taps_.phases) continue;
+      if (column < least || column > most) {
+        if (column + length > least && column < past) add_clipped(patch, stack, {column, phase});
         continue;
       }
-      events += sizes[run];
-      std::int64_t lane = 0;
-      do {
-        const auto sum =
-            hn::LoadU(kRun, sums + start + lane) + (hn::LoadU(kRun, weights + run * width + lane) << shift);
-        hn::StoreU(sum, kRun, sums + start + lane);
-        bits |= sum;
-      } while ((lane += hn::MaxLanes(kRun)) < width);
+      events += kPlain ? plain_size : size_of(phase);
+      auto bits = hn::Zero(kRun);
+      const std::uint32_t* from = weights + phase * width;
+      std::uint32_t* to = sums + column;
+      for (std::uint32_t run = 0; run < runs; ++run, from += step * width, to -= columns) {
+        for (std::int64_t lane = 0; lane < width; lane += hn::MaxLanes(kRun)) {
+          const auto sum = hn::LoadU(kRun, to + lane) + (hn::LoadU(kRun, from + lane) << shift);
+          hn::StoreU(sum, kRun, to + lane);
+          bits |= sum;
+        }
+      }
+      if (!hn::AllFalse(whole, hn::BitCast(whole, bits) < hn::Zero(whole))) [[unlikely]]
+        note_carries(stack, column);
     }
     events_ += events;
-    const hn::RebindToSigned<decltype(kRun)> whole;
-    if (hn::AllFalse(whole, hn::BitCast(whole, bits) < hn::Zero(whole))) [[likely]]
-      return;
-    for (start += columns; start <= last_start; start += columns) {
-      for (std::int64_t target = std::max(start, least);
-           target < std::min<std::int64_t>(start + width, wanted_.last); ++target)
-        note_carry(target);
+    return next;
+  }
+
+  HWY_NOINLINE void add_clipped(const Patch& patch, const Stack& stack, Taps::Across across) {
+    for (std::uint32_t run = 0; run < stack.runs; ++run) {
+      const std::int64_t first = stack.first_target - std::int64_t{run} * taps_.to.columns;
+      taps_.for_each_in_run(stack.first_run + run * taps_.run_step(), across, patch.columns,
+                            [&](std::uint32_t column, std::uint32_t weight) {
+                              ++events_;
+                              if (!patch.is_wanted) return;
+                              sums_[first + column] += weight << shift_;
+                              note_carry(first + column);
+                            });
     }
   }
 
-  HWY_NOINLINE void add_clipped(std::size_t run, std::uint32_t map, std::int32_t row, std::int32_t column) {
-    taps_.for_each_in_run(run, map, row, column, [&](std::uint32_t target, std::uint32_t weight) {
-      events_ += target - strip_.first < strip_.size() ? 1 : 0;
-      if (target - wanted_.first >= wanted_.size()) return;
-      sums_[target] += weight << shift_;
-      note_carry(target);
-    });
+  HWY_NOINLINE void note_carries(const Stack& stack, std::int64_t column) {
+    for (std::int64_t run = 0; run < stack.runs; ++run) {
+      for (std::uint32_t tap = 0; tap < taps_.length; ++tap)
+        note_carry(stack.first_target - run * taps_.to.columns + column + tap);
+    }
   }
 
   void note_carry(std::uint32_t target) {

@@ -69,17 +69,19 @@ std::vector<Bundle> convolution_bundles(const Model& model, const Projection& pr
 
 void append_convolved(const Bundle& bundle, NeuronId source, std::vector<Synapse>& synapses) {
   const Taps& taps = *bundle.taps;
-  const Taps::Reach reach = taps.reach_of(source);
+  const Taps::Down down = taps.down_from(source);
+  const Taps::Across across = taps.across_from(source - down.first_source);
+  if (across.phase >= taps.phases) return;
   const float unit = std::ldexp(bundle.weights.inhibitory ? -1.0F : 1.0F, bundle.weights.exponent);
-  const auto append = [&](std::uint32_t target, std::uint32_t weight) {
-    synapses.push_back(
-        {source, target, static_cast<float>(weight) * unit, static_cast<std::uint16_t>(bundle.min_delay)});
-  };
-  const std::int32_t end = std::min<std::int32_t>(reach.row + 1, static_cast<std::int32_t>(taps.to.rows));
+  const std::int32_t end = std::min(down.row + 1, static_cast<std::int32_t>(taps.to.rows));
   for (std::uint32_t map = 0; map < taps.to.maps; ++map) {
-    for (std::int32_t row = std::max(reach.row + 1 - reach.runs, 0); row < end; ++row) {
-      const std::size_t run = taps.first_run(reach, map) + (reach.row - row) * taps.run_step();
-      taps.for_each_in_run(run, map, row, reach.column, append);
+    for (std::int32_t row = std::max(down.row + 1 - down.runs, 0); row < end; ++row) {
+      const std::uint32_t first = (map * taps.to.rows + row) * taps.to.columns;
+      taps.for_each_in_run(taps.run_of(down, map, row), across, {0, taps.to.columns},
+                           [&](std::uint32_t column, std::uint32_t weight) {
+                             synapses.push_back({source, first + column, static_cast<float>(weight) * unit,
+                                                 static_cast<std::uint16_t>(bundle.min_delay)});
+                           });
     }
   }
 }

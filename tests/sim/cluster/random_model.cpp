@@ -181,6 +181,41 @@ std::string with_experiments(Random& random, std::string file) {
   return (random.chance(0.5) ? fmt::format("resets = {{ {} }}\n", lookahead(", ")) : "") + file;
 }
 
+std::string maps_and_scattered_groups() {
+  return R"([[module]]
+name = 'sheets'
+[[module.population]]
+name = 'pixels'
+size = 80
+shape = [2, 5, 8]
+cell = 'SpikeSourcePoisson'
+params = { rate = 40 }
+[[module.population]]
+name = 'edges'
+size = 18
+shape = [3, 6]
+cell = 'IF_curr_delta'
+[[projection]]
+from = 'sheets.pixels'
+to = 'sheets.edges'
+connect.convolution = { kernel = [[[9, 0, 7]], [[-2, 16, -3]]], stride = [2, 1] }
+delay = 4
+[[projection]]
+from = 'm0.main[[0, 2, 7]]'
+to = 'sheets.edges[1::5]'
+connect = { fixed_outdegree = 2 }
+weight = 8
+delay = { uniform = [4, 6] }
+[[projection]]
+from = 'sheets.edges[::3]'
+to = 'm0.main[[1, 6]]'
+connect = 'all_to_all'
+weight = 0.002
+delay = 5
+plasticity = { rule = 'stdp', delay_is = 'axonal', w_max = 0.004 }
+)";
+}
+
 std::string with_steps(Random& random, std::string file) {
   const Model model = parse_model(file);
   for (const ModuleSpec& module : model.modules) {

@@ -42,6 +42,9 @@ void draw_paging(Random& random, RunOptions& options);
 // That file with a module of sources, which sensors of rates and of spikes drive, and with interventions.
 std::string with_experiments(Random& random, std::string file);
 
+// More tables for a model: a convolution, and projections between scattered cells.
+std::string maps_and_scattered_groups();
+
 // Cuts some of its modules wherever they may be cut.
 std::vector<Part> random_parts(Random& random, const Model& model);
 

@@ -146,6 +146,7 @@ Scenario draw_scenario(std::uint64_t seed, Mode mode) {
   Random for_experiments(seed ^ 0xe8be7U);
   const bool experiments = seed / 2000 % 2 == 1 && mode == Mode::kStorm;
   if (experiments) scenario.model_file = with_experiments(for_experiments, scenario.model_file);
+  if (seed / 100'000 % 100 == 57 && mode == Mode::kStorm) scenario.model_file += maps_and_scattered_groups();
   if (Random for_cells(seed ^ 0xce115U); has_own_cells(seed) && mode != Mode::kLate)
     scenario.model_file = with_own_cells(for_cells, scenario.model_file);
   if (Random for_steps(seed ^ 0x57e95U); has_steps(seed) && mode != Mode::kLate)
