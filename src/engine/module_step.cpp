@@ -268,7 +268,6 @@ bool ModuleEngine::advance(Tick tick, Slice& slice, NeuronRange together, Worksp
 
 void ModuleEngine::advance_round(Slice& slice) {
   const FloatMode mode;
-  const StatePrefetch::Nearby nearby(!layout_.has_wide_bands());
   const Tick tick = tick_;
   Harvest& harvest = slice.harvests[tick % 2];
   if (step_ == 0) {
@@ -281,6 +280,7 @@ void ModuleEngine::advance_round(Slice& slice) {
   const auto take_steps = [&](NeuronRange slots) {
     for (std::uint32_t within = step_; within < step_ + round_; ++within) {
       const Step step = tick * steps_ + within;
+      const StatePrefetch::Nearby nearby(!layout_.has_wide_bands() || within > step_);
       Workspace& workspace = Workspace::afresh();
       std::vector<NeuronId>& fired = workspace.fired_in_step;
       fired.clear();
@@ -337,16 +337,17 @@ bool ModuleEngine::add_last_input(const Segment& segment, Step taken_in, Workspa
   const auto& [group, slots, stimuli] = segment;
   const bool has_begun = taken_in >= first_tick_ * steps_;
   if (last.has_short_sums() && group->has_fine_steps()) fold_by_sign(slots, last.sums, state);
-  if (last.has_short_sums()) fold_by_sign(slots, last.wide_sums, state);
-  if (has_begun && (last.has_short_sums() || last.has_wide_sums())) {
+  if (last.has_short_sums() || last.has_wide_sums()) {
+    if (last.has_short_sums()) fold_by_sign(slots, last.wide_sums, state);
     if (const std::optional<Addend> noise =
-            stimuli_.noise_as_addend(stimuli, taken_in, slots, workspace.noise.data())) {
+            has_begun ? stimuli_.noise_as_addend(stimuli, taken_in, slots, workspace.noise.data())
+                      : std::nullopt) {
       last.noise = *noise;
       return true;
     }
+    last.has_short_sums() ? fold_by_sign(slots, last.sums, state)
+                          : fold_by_sign(slots, last.wide_sums, state);
   }
-  fold_by_sign(slots, last.sums, state);
-  fold_by_sign(slots, last.wide_sums, state);
   if (has_begun) stimuli_.add_noise(stimuli, taken_in, slots, state);
   return false;
 }

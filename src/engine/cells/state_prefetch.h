@@ -7,9 +7,10 @@ namespace myelin::engine {
 // For each line of a loop through the neurons' state. It looks as far ahead as suits the calling thread.
 class StatePrefetch {
  public:
-  // While one exists, the thread may look less far. A page would be much of a narrow band.
+  // While one exists, the thread may look less far. A page would be much of a narrow band, or too
+  // much for state that is in cache.
   struct Nearby {
-    explicit Nearby(bool narrow) { of_thread() = narrow ? kFewLines : kPage; }
+    explicit Nearby(bool is_near) { of_thread() = is_near ? kFewLines : kPage; }
     Nearby(const Nearby&) = delete;
     ~Nearby() { of_thread() = kPage; }
   };

@@ -38,19 +38,25 @@ class WordQueuer {
     const BandedStrip& strip = *arrival.strip;
     const std::uint32_t mask = UINT32_MAX >> (32 - 8 * strip.table.entry_bytes);
     const auto due = static_cast<std::uint32_t>(arrival.due);
-    for (const NeuronId neuron : arrival.spikes) {
-      const std::uint32_t source = neuron - strip.sources.first;
-      std::uint32_t left = (strip.table.entries(source, 1) - strip.table.entries(source, 0)) & mask;
-      std::uint32_t first = strip.counter[0];
-      do {
-        if (count_ == kAtOnce) flush();
-        const std::uint32_t size = std::min(left, kLeastDrawn);
-        vectors_[count_] = {{first, source, strip.counter[2], strip.counter[3]}, &strip, due, size};
-        count_ += size > 0 ? 1 : 0;
-        first += kLeastDrawn / 4;
-        left -= size;
-      } while (left > 0);
+    const SubrowTable::Words table = strip.table;
+    const Quad key = strip.counter;
+    std::uint32_t count = count_;
+    for (const NeuronId first_source = strip.sources.first; const NeuronId neuron : arrival.spikes) {
+      const std::uint32_t source = neuron - first_source;
+      std::uint32_t left = (table.entries(source, 1) - table.entries(source, 0)) & mask;
+      for (std::uint32_t first = key[0];; left -= kLeastDrawn, first += kLeastDrawn / 4) {
+        if (count == kAtOnce) {
+          count_ = std::exchange(count, 0);
+          flush();
+        }
+        vectors_[count] = {{first, source, key[2], key[3]}, &strip, due, kLeastDrawn};
+        if (left <= kLeastDrawn) break;
+        ++count;
+      }
+      vectors_[count].size = left;
+      count += left > 0 ? 1 : 0;
     }
+    count_ = count;
   }
 
   HWY_NOINLINE void flush() {
@@ -71,17 +77,29 @@ class WordQueuer {
                              return words + std::exchange(size, size + next[at].size);
                            });
     }
-    std::uint32_t done = 0;
+    Buckets<std::uint32_t>::Writer buckets(buckets_);
+    std::uint32_t pushed = 0;
+    const auto push_until = [&](std::uint32_t end, const auto& wait_of) MYELIN_INLINE {
+#pragma GCC unroll 4
+      for (; pushed < end; ++pushed) buckets.push(dues[pushed] + wait_of(pushed), words[pushed]);
+    };
+    const auto drawn_wait = [&](std::uint32_t at) MYELIN_INLINE { return waits[at]; };
+    // As in Decoder::wait(), a delay comes from what the choice of a target leaves over.
+    const std::uint32_t width = width_;
+    std::uint32_t end = 0;
     for (auto next = vectors.begin(); next != vectors.end();) {
       const BandedStrip& strip = *next->strip;
-      std::uint32_t end = done;
+      const std::uint32_t first = end;
       for (; next != vectors.end() && next->strip->has_delays_of(strip); ++next) end += next->size;
-      draw_waits(strip, {words + done, words + end}, waits + done);
-      done = end;
+      if (strip.delays.is_uniform()) {
+        push_until(first, drawn_wait);
+        push_until(end, [&, count = std::uint64_t{strip.waits}](std::uint32_t at)
+                            MYELIN_INLINE { return words[at] * width * count >> 32U; });
+      } else {
+        strip.delays.draw_all({words + first, words + end}, width, waits + first);
+      }
     }
-    Buckets<std::uint32_t>::Writer buckets(buckets_);
-#pragma GCC unroll 4
-    for (std::uint32_t at = 0; at < size; ++at) buckets.push(dues[at] + waits[at], words[at]);
+    push_until(end, drawn_wait);
   }
 
  private:
@@ -95,21 +113,6 @@ class WordQueuer {
     std::uint32_t due;
     std::uint32_t size;
   };
-
-  // As in Decoder::wait(), a delay comes from what the choice of a target leaves over.
-  void draw_waits(const BandedStrip& strip, std::span<const std::uint32_t> words,
-                  std::uint32_t* waits) const {
-    if (!strip.delays.is_uniform()) return strip.delays.draw_all(words, width_, waits);
-    const std::uint32_t width = width_;
-    const std::uint64_t count = strip.waits;
-    for (std::size_t first = 0; first < words.size(); first += kLanes) {
-      // The compiler makes vector code of this.
-      std::array<std::uint32_t, kLanes> some;
-      std::memcpy(some.data(), &words[first], sizeof some);
-      for (std::uint32_t& word : some) word = word * width * count >> 32U;
-      std::memcpy(waits + first, some.data(), sizeof some);
-    }
-  }
 
   Vector vectors_[kAtOnce + kAbreast];
   Buckets<std::uint32_t>& buckets_;
