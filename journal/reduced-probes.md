@@ -17,5 +17,4 @@ Only the chosen one of each row was built.
 ## What comes next
 
 - The sum is scalar, and reducing a projection takes one thread. `check` does not time probes of weights.
-- Scattered groups serve everything but projections, whose bundles take one range of sources and one of targets. Ids and labels are only Python's.
-- `convolution` is not built.
+- Ids and labels are only Python's. [Scattered groups in projections](scattered-groups.md) and [convolution](convolution.md) came later.

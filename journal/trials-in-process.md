@@ -37,7 +37,25 @@ The parent takes the variants from their generator first, since Python gives `ra
 
 These too are single runs on the Ice Lake, with a load of about 35, and so only leads.
 
+## Against the goal
+
+The goal was twice as many trials a second as the better peer on the same cores. These are medians and ranges of three runs on an idle Zen 3, in ms for a trial, with peers and Myelin in turn.
+
+| | 1 core | peer | times as many | 4 cores | peer | times as many |
+|---|---|---|---|---|---|---|
+| the sweep, against Brian2 | 3.5 (2.8 to 5.0) | 45 (44 to 57) | 13 | 1.9 (1.9 to 2.2) | 12.5 (11.6 to 12.8) | 6.6 |
+| CartPole in processes, against NEST | 15.1 (14.0 to 17.3) | 48.9 (48.8 to 54.3) | 3.2 | 7.1 (6.9 to 8.1) | 18.8 (18.8 to 18.9) | 2.6 |
+| CartPole on threads | | | | 19.4 (17.8 to 20.5) | | **1.0** |
+| the fly's size, against Brian2 | 189 (179 to 194) | 1,931 (1,858 to 2,074) | 10 | 95 (89 to 102) | 475 (447 to 481) | 5.0 |
+
+NEST took 129 and 36.5 for the sweep. It was not timed at the fly's size, nor Brian2 on CartPole, where a standalone program cannot step a body.
+Myelin's candidates took 115 steps, and NEST's 90 on one core and 121 on four. At the fly's size Myelin fired 20,600 spikes and Brian2 23,200.
+
+Threads were the worst gap, and slower than one thread. A step of 20 ticks computes for 55 µs, and handing Python's lock to a thread that sleeps takes longer. So a step that is expected to take under 100 µs now keeps the lock.
+In single runs on a busy machine, that took four threads from 17.9 to 14.4 ms and sixteen from 25.3 to 15.8, against about 12 for one. It cannot reach the goal.
+Threads that spin for their turn might, but would hold up bodies that release the lock. That was not built.
+
 ## What comes next
 
-1. Time the three jobs on a quiet machine, with `benchmarks/trials.py` and `benchmarks/peers/trials.py` on the same cores. Of the second, only `nest_evolution` has been run.
+1. Threads could gain on small closed loops only with a Python that has no lock.
 2. A vector environment cannot begin one of its trials again while the others go on.
