@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "protocol/run_context.h"
+#include "protocol/turns.h"
 #include "protocol/timings.h"
 
 namespace myelin {
@@ -47,6 +48,7 @@ class OverrunTracer {
   void log_path(ModuleId module, Tick tick, entry::Save& save);
 
   const Blueprint& run_;
+  const std::vector<Tick> batches_in_turns_ = batches_in_turns(run_.wiring, run_.plan, run_.options.paced);
   Tick depth_ = 0;                        // the ticks that are remembered
   std::vector<std::vector<Step>> steps_;  // by module, then tick; empty until it has had a notable one
   // This member has examined these ticks. Those of them without a step were not notable.
