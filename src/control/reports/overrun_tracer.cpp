@@ -117,7 +117,8 @@ OverrunTracer::Step OverrunTracer::trace(ModuleId module, Tick tick, const TickT
 std::optional<OverrunTracer::Step> OverrunTracer::last_sent(const Feed& link, Tick tick,
                                                             std::int64_t began_us) {
   const Tick needed = tick - link.reach;
-  for (Tick sent = needed + std::max(link.cadence.batch, batches_in_turns_[link.index]) - 1; sent > needed; --sent) {
+  for (Tick sent = needed + std::max(link.cadence.batch, batches_in_turns_[link.index]) - 1; sent > needed;
+       --sent) {
     const auto step = find(link.source, sent);
     if (step && step->lateness_us <= began_us + (tick - sent) * kTickUs) return step;
   }

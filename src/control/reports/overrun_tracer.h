@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "protocol/run_context.h"
-#include "protocol/turns.h"
 #include "protocol/timings.h"
+#include "protocol/turns.h"
 
 namespace myelin {
 
