@@ -114,7 +114,7 @@ def run_cases(_folder: Path) -> Iterator[Case]:
     yield Case("run of 90 cells", partial(sized, 90, 9), 20_000, threads=1)
     yield Case("run of 100 ticks", partial(sized, 1100, 70), 100, threads=1)
     yield Case("run of brunel", partial(example, "brunel"), 4000, threads=2)
-    yield Case("run of lab x 900", partial(survey.workload, "lab", "--neurons", "900"), 2000, threads=3)
+    yield Case("run of lab x 1000", partial(survey.workload, "lab", "--neurons", "1000"), 2000, threads=3)
     yield Case("run of region on 7", partial(survey.workload, "region"), 4000, threads=7)
     yield Case("run of 83,000 on 3", partial(sized, 83_000, 2100), 2000, threads=3)
     yield Case("run of 5300 at 0.1 on 2", partial(sized, 5300, 480, step=0.1), 5000, threads=2)
