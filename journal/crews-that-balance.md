@@ -77,6 +77,8 @@ In the multi-area model, adding takes 25% of the work, cells and noise 24%, find
 
 ## Next
 
+[Cheaper bands](cheaper-bands.md) took these up.
+
 1. Repeat the real runs on a quiet host, and under steal with and without summing ahead.
 2. The mean band must get cheaper, whatever the threads do. Try coarse weights at fine steps, counters of 4 bytes in the tiles (fetching them is over a third of listing subrows), and narrow bands' prefetch again.
 3. Bands that end where populations do, or fewer bands that are cut there.
