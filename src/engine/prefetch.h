@@ -27,6 +27,11 @@ template <class T, class Visit>
   asm volatile("cmpb $0, (%0)" : : "r"(line) : "cc");
 }
 
+// With the built-in one, g++ takes a function that does nothing else to have no effect, and drops its calls.
+[[gnu::always_inline]] inline void prefetch_to_read(const void* line) {
+  asm volatile("prefetcht0 %a0" : : "p"(line));
+}
+
 // Takes the line from other cores too. Compilers give this instruction only when told the processor.
 [[gnu::always_inline]] inline void prefetch_to_write(const void* line) {
   asm volatile("prefetchw %a0" : : "p"(line));

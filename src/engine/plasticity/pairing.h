@@ -39,7 +39,7 @@ class Pairing {
   void prefetch(std::uint32_t slot) const {
     if (lists_) return prefetch_list(slot);
     spikes_.prefetch(slot - slots_.first);
-    __builtin_prefetch(&traces_[(slot - slots_.first) * precision_.width()]);
+    prefetch_to_read(&traces_[(slot - slots_.first) * precision_.width()]);
   }
 
   // For kernels. A record's trace has the spikes before untraced(), and this factor takes it to a stretch's
@@ -53,7 +53,7 @@ class Pairing {
   }
   void prefetch_list(std::uint32_t slot) const {
     for (std::size_t layer = 0; lists_ && layer < std::min<std::size_t>(lists_->layers(), 2); ++layer)
-      __builtin_prefetch(lists_->layer(layer) + (slot - slots_.first));
+      prefetch_to_read(lists_->layer(layer) + (slot - slots_.first));
   }
   // For a kernel that reads those lists. Its table counts ticks from the stretch's start.
   SummedRow summed_row(const Stretch& stretch, double a_plus, double a_minus) const;

@@ -17,7 +17,7 @@ class RecentSpikes {
       : words_each_(round_up(depth, 64) / 64 + 2), words_(neurons * words_each_) {}
 
   void clear() { std::fill_n(words_.data(), words_.size(), 0); }
-  void prefetch(std::uint32_t neuron) const { __builtin_prefetch(&words_[neuron * words_each_]); }
+  void prefetch(std::uint32_t neuron) const { prefetch_to_read(&words_[neuron * words_each_]); }
   void prefetch_many(std::uint32_t neuron) const {
     engine::prefetch(&words_[neuron * words_each_], std::min<std::size_t>(words_each_, 16));
   }
