@@ -84,7 +84,8 @@ foreach(name cli sonata)
   target_link_libraries(${name} PRIVATE ${hdf5_archive} -l:libsz.a -l:libaec.a -l:libz.a)
 endforeach()
 # At -O2, g++ 12 vectorizes no loop of unknown length.
-set_source_files_properties(src/engine/delivery/route.cpp src/engine/delivery/located_rows.cpp PROPERTIES COMPILE_OPTIONS -O3)
+set_source_files_properties(src/engine/delivery/route.cpp src/engine/delivery/located_rows.cpp src/engine/delivery/volleys.cpp
+  PROPERTIES COMPILE_OPTIONS -O3)
 target_compile_definitions(engine PRIVATE HWY_WANT_AVX3_DL HWY_DISABLED_TARGETS=HWY_SSSE3)
 # Otherwise Asio picks its allocator by what was included before it, and one file frees another's blocks wrongly.
 target_compile_definitions(platform PRIVATE ASIO_DISABLE_STD_ALIGNED_ALLOC)

@@ -28,6 +28,7 @@ Delivery::Delivery(InputChannels channels, const SlotLayout& layout, std::span<c
       band_width_(layout.band_width()),
       slices_(slices.begin(), slices.end()),
       own_threads_(own_threads) {
+  channels_.split_off_volleys(own_threads);
   for (InputChannel& channel : channels_.channels()) {
     for (Route& route : channel.routes) {
       route.narrow_to(own_vectors(layout_));
@@ -124,6 +125,7 @@ std::size_t Delivery::open(Step step, unsigned threads, bool overlaps) {
   if (&pass_of(step) != &pass) recent_passes_[step % 2] = &pass;
   pass.due.assign(inflows_.size(), {});
   pass.shared_events = 0;
+  pass.has_volleys = false;
 
   // When many modules take turns, all this is in main memory, and each pointer followed would be a wait.
   prefetch(inflows_.data(), inflows_.size());
@@ -146,6 +148,7 @@ std::size_t Delivery::open(Step step, unsigned threads, bool overlaps) {
   cost_ = 0;
   for (const Inflow& inflow : active_) {
     pass.due[inflow.index] = inflow.route.begin_step(step, threads);
+    pass.has_volleys |= pass.due[inflow.index].volleys != 0;
     cost_ += locating_load(pass, inflow).cost;
   }
   lend_memory(pass);

@@ -28,10 +28,11 @@ class Delivery {
     std::vector<PartialSums*> own;          // the lists of sums that it has made, by window
     std::vector<const PartialSums*> parts;  // of one band, by channel
     std::vector<const PartialSums*> lent;   // to the last band's cells, and needed by no other
-    // Scratch, for rows with coarse weights: the index of their strip in its window.
+    // Scratch, for rows that suit short sums: the index of their strip in its window.
     std::vector<std::pair<std::uint32_t, NeuronRange>> coarse_rows;
     std::vector<std::pair<std::uint32_t, NeuronRange>> short_rows;
     std::vector<ShortSubrows> short_subrows;
+    std::vector<std::uint32_t> volley_strips;  // likewise
   };
 
   // Keeps an open step's rows for a thread that may still be summing them long after the step has closed. It
@@ -130,6 +131,7 @@ class Delivery {
     std::vector<WindowSums> windows;
     std::deque<Piece> pieces;
     std::uint64_t shared_events = 0;
+    bool has_volleys = false;
     alignas(64) mutable std::atomic<unsigned> holds = 0;
   };
 

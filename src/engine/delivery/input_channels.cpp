@@ -1,8 +1,10 @@
 #include "engine/delivery/input_channels.h"
 
 #include <bit>
+#include <set>
 
 #include "base/errors.h"
+#include "engine/random/random.h"
 
 namespace myelin::engine {
 namespace {
@@ -71,6 +73,46 @@ void InputChannels::plan_channels() {
     std::ranges::move(single.routes, std::back_inserter(last->routes));
   }
   channels_ = std::move(merged);
+}
+
+void InputChannels::split_off_volleys(unsigned threads) {
+  constexpr std::uint32_t kMostTotals = 16;  // for each slot, on average
+  struct Candidate {
+    double density;
+    std::size_t channel;
+    const Route* route;
+  };
+  std::vector<Candidate> candidates;
+  for (std::size_t index = 0; index < channels_.size(); ++index) {
+    for (const Route& route : channels_[index].routes) {
+      const Bundle& bundle = route.bundle();
+      // One thread takes a strip's volleys.
+      if (Volleys::density(bundle) > 0 && bundle.strips >= threads && bundle.rows_per_source <= kMostTotals)
+        candidates.push_back({Volleys::density(bundle), index, &route});
+    }
+  }
+  std::ranges::stable_sort(candidates, std::greater(), &Candidate::density);
+  std::set<const Route*> chosen;
+  double room = 1.0 * kMostTotals * layout_.own_slots().size();
+  std::vector<double> largest_totals(channels_.size());
+  for (const auto [density, channel, route] : candidates) {
+    const Bundle& bundle = route->bundle();
+    const double totals = 1.0 * bundle.rows_per_source * bundle.kept_targets().size();
+    const double largest = sure_bound(density * bundle.rows_per_source) *
+                           (bundle.weights.largest << channels_[channel].shift_of(bundle));
+    if (totals > room || largest_totals[channel] + largest >= kCarry) continue;
+    room -= totals;
+    largest_totals[channel] += largest;
+    chosen.insert(route);
+  }
+  for (InputChannel& channel : channels_) {
+    // A bundle's routes must stay together.
+    for (Route& route : std::exchange(channel.routes, {})) {
+      const int shift = channel.shift_of(route.bundle());
+      if (chosen.contains(&route)) channel.routes.push_back(route.split_off_volleys(shift));
+      channel.routes.push_back(std::move(route));
+    }
+  }
 }
 
 }  // namespace myelin::engine

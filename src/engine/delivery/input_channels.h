@@ -43,6 +43,8 @@ class InputChannels {
   void add(const Bundle& bundle, std::span<const Origin> origins);
   // After the last bundle.
   void plan_channels();
+  // Then this, if `threads` will usually share a step. The densest bundles get a route for their volleys.
+  void split_off_volleys(unsigned threads);
 
   std::vector<InputChannel>& channels() { return channels_; }
   const std::vector<InputChannel>& channels() const { return channels_; }

@@ -49,6 +49,13 @@ Route::Route(const Bundle& bundle, const History& history, Step lag, unsigned th
   while (sums_ahead_ && rings_.size() < lane_busy_until_.size()) rings_.emplace_back(bundle);
 }
 
+Route Route::split_off_volleys(int shift) {
+  Route other(*bundle_, *history_, lag_, 1);
+  is_split_ = other.is_split_ = true;
+  other.volleys_ = std::make_unique<Volleys>(*bundle_, shift);
+  return other;
+}
+
 // Each slice of a module with a fine step has its own routes, and each would hold all of a strip's events.
 // With a larger share, the test of each event would cost more time than the memory is worth.
 void Route::narrow_to(NeuronRange slots) {
@@ -105,8 +112,17 @@ void Route::make_room(std::size_t rows) {
   if (rows_in_word_ != 0 && bundle_->is_stored()) places_.resize(due_.size());
 }
 
+// Of a split route: the sources whose rows it takes.
+std::span<const NeuronId> Route::own_share(std::span<const NeuronId> spikes) {
+  const bool is_volley = Volleys::is_one(*bundle_, spikes) && std::exchange(has_had_volley_, true);
+  if (!volleys_) return is_volley ? spikes.first(0) : spikes;
+  due_volleys_ = (due_volleys_ << 1U | (is_volley ? 1 : 0)) & ((1U << bundle_->rows_per_source) - 1);
+  return is_volley ? volleys_->silent_beside(spikes) : spikes.first(0);
+}
+
 void Route::admit(const std::vector<NeuronId>& spikes) {
-  const std::span<const NeuronId> own = spikes_among(spikes, bundle_->sources);
+  std::span<const NeuronId> own = spikes_among(spikes, bundle_->sources);
+  if (is_split_) own = own_share(own);
   if (own.empty()) return;
   newest_ = own.data();
   const std::uint32_t count = own.size();
@@ -119,8 +135,9 @@ void Route::admit(const std::vector<NeuronId>& spikes) {
 DueRows Route::begin_step(Step step, unsigned threads) {
   age();
   admit(history_->at(step - lag_ - bundle_->min_delay));
-  if (under_way_ == 0) return {};
   const std::uint32_t rows = end_ - head_;
+  if (due_volleys_ != 0) return {.rows = rows, .items = 1, .weight = rows, .volleys = due_volleys_};
+  if (under_way_ == 0) return {};
   return has_queues() ? choose_lanes(step, threads) : DueRows{rows, rows, rows};
 }
 
@@ -285,7 +302,7 @@ void Route::skip(const DueRows& due, std::uint32_t strip, int shift) {
 }
 
 void Route::reset() {
-  under_way_ = head_ = end_ = 0;
+  under_way_ = head_ = end_ = due_volleys_ = 0;
   std::ranges::fill(arrivals_, 0);
   std::ranges::fill(lane_busy_until_, -1);
   for (std::size_t queue = 0; queue < queues_.size(); ++queue) empty_queue(queue);

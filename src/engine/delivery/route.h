@@ -5,6 +5,7 @@
 #include "engine/delivery/history.h"
 #include "engine/delivery/sliding_sums.h"
 #include "engine/delivery/sum_ring.h"
+#include "engine/delivery/volleys.h"
 #include "engine/loads.h"
 
 namespace myelin::engine {
@@ -16,6 +17,8 @@ struct DueRows {
   std::uint32_t weight = 0;  // that work, counted in rows
   std::uint32_t now = 0;     // the place in the ring of delays
   std::uint32_t filled_lanes = 0;
+  // A bit for each delay at which a volley is due. The rows are then the silent sources', and one item.
+  std::uint32_t volleys = 0;
   // The rows, and what the table says of them.
   std::uint32_t* numbers = nullptr;
   std::uint64_t* sizes = nullptr;
@@ -42,6 +45,9 @@ class Route {
   Cost row_cost(std::uint32_t strip) const;
   Cost locating_cost() const;
 
+  // Before the first step. Returns a route that takes the volleys in this one's place.
+  Route split_off_volleys(int shift);
+  const Volleys& volleys() const { return *volleys_; }
   // Before the first step. Only the sums of these slots will be read.
   void narrow_to(NeuronRange slots);
 
@@ -72,6 +78,7 @@ class Route {
  private:
   void age();
   void admit(const std::vector<NeuronId>& spikes);
+  std::span<const NeuronId> own_share(std::span<const NeuronId> spikes);
   void make_room(std::size_t rows);
   DueRows choose_lanes(Step step, unsigned threads);
   template <class Visit>
@@ -92,6 +99,11 @@ class Route {
   std::uint32_t now_ = 0;                // the place in that ring
   std::uint32_t under_way_ = 0;          // the sum of it
   const NeuronId* newest_ = nullptr;
+
+  bool is_split_ = false;             // into two routes, which are begun in the same steps
+  bool has_had_volley_ = false;       // The first is left as it is, since it may be the only one.
+  std::unique_ptr<Volleys> volleys_;  // in the route that takes them
+  std::uint32_t due_volleys_ = 0;
 
   // The due rows are due_[head_, end_), those of the oldest spikes first. A row stays in its place from step
   // to step, so that threads can advance any parts at once.

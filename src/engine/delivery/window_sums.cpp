@@ -1,6 +1,7 @@
 // How one thread sums a window: in 32 bits, and coarse weights in 16 where that is faster.
 #include <utility>
 
+#include "base/errors.h"
 #include "engine/delivery/delivery.h"
 #include "engine/delivery/short_plan.h"
 #include "engine/prefetch.h"
@@ -33,9 +34,28 @@ class Delivery::Summer {
     }
   }
 
+  // Before any other rows, since it takes those of the silent sources from the totals in place.
+  void add_volleys(std::span<const std::uint32_t> strips) {
+    if (strips.empty()) return;
+    const std::uint64_t before = events_;
+    may_add_to_wider_ = false;
+    for (const std::uint32_t index : strips) {
+      const std::uint32_t rows = pass_.due[window_.strips[index].inflow].rows;
+      if (rows > 0) add(index, {0, rows});
+    }
+    add_all_coarse();
+    may_add_to_wider_ = true;
+    events_ = 2 * before - events_;
+    PartialSums& sums = wide();
+    if (short_ != nullptr) workspace_.space.spill(*std::exchange(short_, nullptr), sums);
+    MYELIN_CHECK(sums.carries.empty());
+    negate_sums({sums.sums + (sums.touched.first - sums.origin), sums.touched.size()});
+    for (const std::uint32_t index : strips) add_totals(window_.strips[index], sums);
+  }
+
   // Returns the sums that it opened, as a list: those of 32 bits, and the short ones.
   PartialSums* finish() {
-    for (std::span rest(workspace_.coarse_rows); !rest.empty();) add_some_coarse(rest);
+    add_all_coarse();
     if (wide_ == nullptr) return short_;
     if (!is_empty(wide_->touched)) {
       wide_->next = short_;
@@ -83,7 +103,7 @@ class Delivery::Summer {
 
   void add_wide(const Strip& strip, NeuronRange items) {
     const NeuronRange wanted = overlap(strip.slots, slots_);
-    PartialSums* to = wider_sums(wanted);
+    PartialSums* to = may_add_to_wider_ ? wider_sums(wanted) : nullptr;
     if (to == nullptr) to = &wide();
     // First, so that whatever is written is cleared even if this fails.
     const NeuronRange before = std::exchange(to->touched, hull(to->touched, wanted));
@@ -94,6 +114,22 @@ class Delivery::Summer {
         inflow.route.sum(pass_.due[strip.inflow], strip.strip, items, inflow.shift, sums);
     if (summed == 0 && !inflow.bundle.converges) to->touched = before;
     count(strip, summed);
+  }
+
+  void add_totals(const Strip& strip, PartialSums& to) {
+    const NeuronRange wanted = overlap(strip.slots, slots_);
+    to.touched = hull(to.touched, wanted);
+    for (std::uint32_t due = pass_.due[strip.inflow].volleys; due != 0; due &= due - 1) {
+      const Volleys::Total& total = inflow_of(strip).route.volleys().total(std::countr_zero(due), strip.strip);
+      add_wrapping({total.sums.data() + (wanted.first - strip.slots.first), wanted.size()},
+                   to.sums + (wanted.first - to.origin));
+      count(strip, total.events);
+    }
+  }
+
+  void add_all_coarse() {
+    for (std::span rest(workspace_.coarse_rows); !rest.empty();) add_some_coarse(rest);
+    workspace_.coarse_rows.clear();
   }
 
   // Takes from `rest` as many rows as the same short sums hold. The least units come first there.
@@ -152,20 +188,31 @@ class Delivery::Summer {
   std::uint64_t& events_;
   PartialSums* wide_ = nullptr;
   PartialSums* short_ = nullptr;
+  bool may_add_to_wider_ = true;
 };
 
 // For the bands that have `slots`: all of the window's rows, or a portion. Returns the sums that it opened.
 PartialSums* Delivery::sum(const Pass& pass, const Window& window, NeuronRange slots, Portion* portion,
                            Workspace& workspace, Upcoming& upcoming, std::uint64_t& events) const {
   Summer summer(*this, pass, window, slots, workspace, upcoming, events);
-  for (std::uint32_t index = 0; index < window.strips.size(); ++index) {
-    const Strip& strip = window.strips[index];
-    const DueRows& due = pass.due[strip.inflow];
-    const NeuronRange items = portion != nullptr
-                                  ? portion->take(load_of(due.items, due.weight, strip.row_cost))
-                                  : NeuronRange{0, due.items};
-    if (!is_empty(items) && !is_empty(overlap(strip.slots, slots))) summer.add(index, items);
+  const auto for_each_strip = [&](Portion* own, bool of_volleys, const auto& take) {
+    for (std::uint32_t index = 0; index < window.strips.size(); ++index) {
+      const Strip& strip = window.strips[index];
+      const DueRows& due = pass.due[strip.inflow];
+      const NeuronRange items =
+          own != nullptr ? own->take(load_of(due.items, due.weight, strip.row_cost)) : NeuronRange{0, due.items};
+      if (!is_empty(items) && (due.volleys != 0) == of_volleys && !is_empty(overlap(strip.slots, slots)))
+        take(index, items);
+    }
+  };
+  if (pass.has_volleys) {
+    std::optional<Portion> copy = portion != nullptr ? std::optional(*portion) : std::nullopt;
+    workspace.volley_strips.clear();
+    for_each_strip(copy ? &*copy : nullptr, true,
+                   [&](std::uint32_t index, NeuronRange /*one*/) { workspace.volley_strips.push_back(index); });
+    summer.add_volleys(workspace.volley_strips);
   }
+  for_each_strip(portion, false, [&](std::uint32_t index, NeuronRange items) { summer.add(index, items); });
   return summer.finish();
 }
 
