@@ -120,7 +120,8 @@ class Delivery::Summer {
     const NeuronRange wanted = overlap(strip.slots, slots_);
     to.touched = hull(to.touched, wanted);
     for (std::uint32_t due = pass_.due[strip.inflow].volleys; due != 0; due &= due - 1) {
-      const Volleys::Total& total = inflow_of(strip).route.volleys().total(std::countr_zero(due), strip.strip);
+      const Volleys::Total& total =
+          inflow_of(strip).route.volleys().total(std::countr_zero(due), strip.strip);
       add_wrapping({total.sums.data() + (wanted.first - strip.slots.first), wanted.size()},
                    to.sums + (wanted.first - to.origin));
       count(strip, total.events);
@@ -199,8 +200,8 @@ PartialSums* Delivery::sum(const Pass& pass, const Window& window, NeuronRange s
     for (std::uint32_t index = 0; index < window.strips.size(); ++index) {
       const Strip& strip = window.strips[index];
       const DueRows& due = pass.due[strip.inflow];
-      const NeuronRange items =
-          own != nullptr ? own->take(load_of(due.items, due.weight, strip.row_cost)) : NeuronRange{0, due.items};
+      const NeuronRange items = own != nullptr ? own->take(load_of(due.items, due.weight, strip.row_cost))
+                                               : NeuronRange{0, due.items};
       if (!is_empty(items) && (due.volleys != 0) == of_volleys && !is_empty(overlap(strip.slots, slots)))
         take(index, items);
     }
@@ -208,8 +209,9 @@ PartialSums* Delivery::sum(const Pass& pass, const Window& window, NeuronRange s
   if (pass.has_volleys) {
     std::optional<Portion> copy = portion != nullptr ? std::optional(*portion) : std::nullopt;
     workspace.volley_strips.clear();
-    for_each_strip(copy ? &*copy : nullptr, true,
-                   [&](std::uint32_t index, NeuronRange /*one*/) { workspace.volley_strips.push_back(index); });
+    for_each_strip(copy ? &*copy : nullptr, true, [&](std::uint32_t index, NeuronRange /*one*/) {
+      workspace.volley_strips.push_back(index);
+    });
     summer.add_volleys(workspace.volley_strips);
   }
   for_each_strip(portion, false, [&](std::uint32_t index, NeuronRange items) { summer.add(index, items); });

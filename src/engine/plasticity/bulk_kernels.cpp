@@ -10,7 +10,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace myelin::engine::HWY_NAMESPACE {
 
-inline constexpr std::size_t kFetchedBefore = 12;  // subrows of a call, by the one before
+inline constexpr std::size_t kFetchedBefore = 24;  // subrows of a call, by the one before
 
 // Appends those of some visits. A subrow's short vector is its first, so that the next one writes over it.
 HWY_NOINLINE void list_vectors(const BulkJob& job, std::size_t first, std::size_t last,
@@ -182,18 +182,20 @@ template <class Kernel>
 std::uint32_t visit_subrows(const Kernel& kernel, const BulkJob& job) {
   thread_local Appended<SynapseVector> memory;
   Appended<SynapseVector>& list = memory;
+  constexpr bool kStreams = HWY_TARGET <= HWY_AVX2 && requires { requires Kernel::kIsCoded; };
+  constexpr std::size_t kMore = kStreams ? kFirstAskedAhead : kAhead;
   const std::size_t visits = job.visits.size();
   for (std::size_t visit = kFetchedBefore; visit < std::min(visits + kFetchedBefore, job.located); ++visit)
     job.synapses.fetch_start(job.firsts[visit], job.ends[visit], job.stores);
   list_vectors(job, 0, visits, list);
   const std::size_t count = list.size();
   for (std::size_t visit = visits;
-       visit < std::min(visits + kFetchedBefore, job.located) && list.size() < count + kAhead; ++visit)
+       visit < std::min(visits + kFetchedBefore, job.located) && list.size() < count + kMore; ++visit)
     list_vectors(job, visit, visit + 1, list);
-  list.end_at(std::fill_n(list.room_for(kAhead), kAhead, SynapseVector{job.firsts[0]}));
+  list.end_at(std::fill_n(list.room_for(kMore), kMore, SynapseVector{job.firsts[0]}));
   const std::span<SynapseVector> listed = list.take();
   if (count == 0) return 0;
-  listed[count] = listed[count - 1];
+  std::ranges::fill(listed.subspan(count, kRecordsAhead), listed[count - 1]);
   const std::span<const SynapseVector> vectors = listed.first(count);
 
   std::size_t synapses = 0;
@@ -208,14 +210,12 @@ std::uint32_t visit_subrows(const Kernel& kernel, const BulkJob& job) {
   if (job.sent != nullptr && job.sent->wants_all()) job.sent->events += synapses;
   if (job.sent != nullptr) job.sent->expect(synapses);
   job.leftovers.room_for(synapses);
-  if constexpr (HWY_TARGET <= HWY_AVX2) {
-    if constexpr (requires { requires Kernel::kIsCoded; }) {
-      if (is_usual)
-        return job.sent != nullptr ? stream_vectors<true>(kernel, job, vectors)
-                                   : stream_vectors<false>(kernel, job, vectors);
-    } else {
-      if (is_usual) return Blocks<true, Kernel>::visit(kernel, job, vectors, widest);
-    }
+  if constexpr (kStreams) {
+    if (is_usual)
+      return job.sent != nullptr ? stream_vectors<true>(kernel, job, vectors)
+                                 : stream_vectors<false>(kernel, job, vectors);
+  } else if constexpr (HWY_TARGET <= HWY_AVX2) {
+    if (is_usual) return Blocks<true, Kernel>::visit(kernel, job, vectors, widest);
   }
   return Blocks<false, Kernel>::visit(kernel, job, vectors, widest);
 }

@@ -59,8 +59,8 @@ class ChangingProjection {
   virtual Load load_of(std::uint32_t strip) const = 0;
   // None if its weights are floats.
   virtual std::optional<float> unit_sent() const { return std::nullopt; }
-  // For a thread that is about to visit so many rows, in a pass that threads may share.
-  virtual void warm(std::uint32_t /*strip*/, std::uint32_t /*rows*/, bool /*is_shared*/) const {}
+  // For a thread that is about to visit so many rows.
+  virtual void warm(std::uint32_t /*strip*/, std::uint32_t /*rows*/) const {}
   // For every part of the rows in every strip, on any threads.
   virtual Tally visit(std::uint32_t strip, NeuronRange rows, const SumsOfBand& sums_of) = 0;
   virtual void end_visits(Tick /*tick*/) {}

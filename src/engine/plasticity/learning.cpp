@@ -186,7 +186,7 @@ void Learning::visit(std::size_t piece) {
       const std::pair place(index, strip);
       if (std::ranges::find(results.strips, place, &BegunStrip::place) == results.strips.end()) {
         results.strips.push_back({place});
-        projection->warm(strip, rows.size(), stage().count > 1);
+        projection->warm(strip, rows.size());
       }
       const auto sums_of = [&](std::uint32_t band) { return sums_in(results, {place, band}); };
       results.tally.add(projection->visit(strip, rows, std::cref(sums_of)));

@@ -12,7 +12,7 @@ constexpr double kSynapseCost = 3;
 constexpr double kExactSynapseCost = 10;
 constexpr double kAmendedSynapseCost = 100;
 constexpr std::uint32_t kFetchedAhead = 3;  // subrows
-constexpr std::uint32_t kRowsInBulk = 64;
+constexpr std::uint32_t kRowsInBulk = 128;
 constexpr std::size_t kLeftoversAtOnce =
     32;  // so that their misses overlap, while their rows are still in cache
 
@@ -149,9 +149,7 @@ Load PlasticProjection::load_of(std::uint32_t strip) const {
 }
 
 // Records that are read in order come many times faster than those that synapses ask for.
-void PlasticProjection::warm(std::uint32_t strip, std::uint32_t rows, bool is_shared) const {
-  // A thread then has its own strips in cache, and the kernel fetches the rest ahead.
-  if (is_shared && uses_kernel()) return;
+void PlasticProjection::warm(std::uint32_t strip, std::uint32_t rows) const {
   const NeuronRange slots = synapses_.slots_of_strip(strip);
   if (amends_ || 8 * subrow_size(strip) * rows <= slots.size()) return;
   if (!uses_kernel() || (plan_->terms.records == nullptr && !amendment_.frozen))

@@ -22,7 +22,7 @@ class PlasticProjection final : public ChangingProjection {
   void begin(Pass pass, Tick tick, bool sending) override;
   Load load_of(std::uint32_t strip) const override;
   std::optional<float> unit_sent() const override;
-  void warm(std::uint32_t strip, std::uint32_t rows, bool is_shared) const override;
+  void warm(std::uint32_t strip, std::uint32_t rows) const override;
   Tally visit(std::uint32_t strip, NeuronRange rows, const SumsOfBand& sums_of) override;
   void end_visits(Tick tick) override { rule_->end_visits(tick); }
   void close(Tick tick, NeuronRange slots, std::span<const NeuronId> fired) override;

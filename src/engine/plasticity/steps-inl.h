@@ -291,18 +291,32 @@ class InFloats {
 
   const void* records() const { return records_; }
 
-  HWY_INLINE Held read_coded(const RowTerms& row, const std::uint32_t* offsets) const {
-    const Columns records = load_records(records_, offsets);
+  // The parts of a coded rule's step. A Held is too large for the compiler to keep in registers.
+  HWY_INLINE Mask read_coded(const RowTerms& row, const Columns& records, Floats& shares,
+                             Floats& depression) const {
     const RowLanes terms = lanes_of(row);
-    const auto [shares, unknown] = rule_.shares_of(terms, records);
-    return {shares, floats_in(records.first) * terms.depression, splat_word(0), unknown};
+    const Steps pairs = rule_.shares_of(terms, records);
+    shares = pairs.weights;
+    depression = floats_in(records.first) * terms.depression;
+    return pairs.unknown;
   }
+  HWY_INLINE Floats step_of(Floats shares, Floats depression, Words weights) const {
+    return rule_.step_of(shares, depression, weights);
+  }
+  static HWY_INLINE Floats dithered(Floats step, Words dither) {
+    return step + as_floats(hn::ShiftRight<32 - kDitherBits>(dither)) * splat(1.0F / (1U << kDitherBits));
+  }
+  HWY_INLINE Words moved(Words weights, Floats dithered_step) const {
+    const Ints sums = hn::BitCast(kInt, weights + truncated(hn::Floor(dithered_step)));
+    return hn::BitCast(kWord, hn::Min(hn::Max(sums, least_), full_));
+  }
+
   template <bool kUsual>
   HWY_INLINE void read(const RowTerms& row, const SynapseVector& vector, std::size_t /*later*/,
                        VectorSlot<Held>& slot) const {
     Held& held = slot.held;
     if constexpr (kIsCoded) {
-      held = read_coded(row, slot.offsets);
+      held.unknown = read_coded(row, load_records(records_, slot.offsets), held.step, held.depression);
     } else {
       Columns records{};
       if constexpr (kHasRecords) records = load_records(records_, slot.offsets);
@@ -324,12 +338,9 @@ class InFloats {
   template <bool kUsual>
   HWY_INLINE ChangedLanes change(const SynapseLanes& synapses, const Held& held, Words& checksum) const {
     if (kHasEligibilities && stores_) checksum += held.written * (hn::Not(synapses.dither) | splat_word(1));
-    const Floats fraction =
-        as_floats(hn::ShiftRight<32 - kDitherBits>(synapses.dither)) * splat(1.0F / (1U << kDitherBits));
     Floats step = held.step;
-    if constexpr (kIsCoded) step = rule_.step_of(step, held.depression, synapses.weights);
-    const Ints moved = hn::BitCast(kInt, synapses.weights + truncated(hn::Floor(step + fraction)));
-    return {hn::BitCast(kWord, hn::Min(hn::Max(moved, least_), full_)), held.unknown};
+    if constexpr (kIsCoded) step = step_of(step, held.depression, synapses.weights);
+    return {moved(synapses.weights, dithered(step, synapses.dither)), held.unknown};
   }
 
  private:

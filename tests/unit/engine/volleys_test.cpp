@@ -95,7 +95,8 @@ TEST(Volleys, GiveTheUsualBitsOnAnyThreadsAndAfterACheckpoint) {
 TEST(Volleys, GiveTheUsualBitsInParts) {
   Model model = volley_model();
   const std::vector<TickOutput> expected = usual_outputs(model);
-  model.parts = {{0, {0, 1200}}, {0, {1200, 1500}}, {1, {0, 9333}}, {1, {9333, 31'000}}, {1, {31'000, 36'001}}};
+  model.parts = {
+      {0, {0, 1200}}, {0, {1200, 1500}}, {1, {0, 9333}}, {1, {9333, 31'000}}, {1, {31'000, 36'001}}};
   Serial serial;
   Lockstep run(model, {}, serial, serial);
   for (Tick tick = 0; tick < kVolleyTicks; ++tick) {

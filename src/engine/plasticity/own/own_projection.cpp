@@ -63,7 +63,7 @@ class OwnProjection final : public ChangingProjection {
     if (strip > 0 || rows_ == 0) return {};
     return {rows_, synapses_.starts.size() + static_cast<Cost>(synapses_.size() * kOwnAmendedCost)};
   }
-  void warm(std::uint32_t strip, std::uint32_t rows, bool /*is_shared*/) const override {
+  void warm(std::uint32_t strip, std::uint32_t rows) const override {
     if (pass_ != Pass::kAmending && 2 * subrow_size(strip) * rows > synapses_.slots_of_strip(strip).size())
       targets_[strip].warm(tick_ - rule_.period, tick_);
   }
