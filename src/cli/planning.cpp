@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "base/members.h"
 #include "cli/split_option.h"
 #include "launch/model_costs.h"
 #include "launch/this_machine.h"
@@ -14,7 +15,8 @@ namespace myelin {
 namespace {
 
 std::string local_shortage(const Model& model, double bytes_of_copy, const MachineOptions& machines) {
-  const double needed = machines.local_nodes() * model_bytes(model) + machines.copies * bytes_of_copy;
+  const double needed = machines.local_nodes() * model_bytes(model) + kMembers * member_bytes(model) +
+                        machines.copies * bytes_of_copy;
   if (needed <= memory_limit()) return "";
   return fmt::format(
       "the model needs about {:.1f} GB of memory, and this machine has {:.1f} GB: use {}--cluster",
@@ -31,6 +33,14 @@ std::string cluster_shortage(const Model& model, const Splitting& splitting,
           "every node needs about {:.1f} GB of memory for the model's arrays and stimuli, and {} has {:.1f} "
           "GB: use a cluster file without it",
           model_bytes(model) / 1e9, nodes[node].name, nodes[node].memory / 1e9);
+    }
+    if (std::ranges::count(splitting.plan.members, node) > 0 &&
+        bytes[node] - member_bytes(model) <= nodes[node].memory) {
+      return fmt::format(
+          "node {} would need about {:.2f} GB of memory, {:.2f} of them for large samples as a member of the "
+          "input log, "
+          "and has {:.2f} GB: use more or larger nodes",
+          nodes[node].name, bytes[node] / 1e9, member_bytes(model) / 1e9, nodes[node].memory / 1e9);
     }
     return fmt::format(
         "node {} would need about {:.1f} GB of memory, and has {:.1f} GB: use more nodes, or --split",

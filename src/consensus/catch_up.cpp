@@ -79,6 +79,7 @@ std::optional<Suffix> CatchUpReceiver::add(const Ballot& ballot, SuffixPart piec
   if (piece.serial == 0 || !place_ || ballot != place_->ballot || piece.began_at != place_->began_at) {
     *this = {};
     place_ = {.ballot = ballot, .began_at = piece.began_at};
+    from_ = piece.from;
   }
   if (whole_ || piece.serial < place_->pieces) return std::nullopt;
   place_->gap = piece.serial > place_->pieces ? std::optional(sent_at) : std::nullopt;
@@ -90,12 +91,22 @@ std::optional<Suffix> CatchUpReceiver::add(const Ballot& ballot, SuffixPart piec
   std::ranges::move(piece.entries, std::back_inserter(entries_));
   if (!piece.last) return std::nullopt;
 
-  Suffix suffix{
-      .from = piece.from, .entries = std::move(entries_), .successors = std::move(piece.successors)};
+  Suffix suffix = take();
+  suffix.successors = std::move(piece.successors);
+  whole_ = true;
+  return suffix;
+}
+
+// Entries follow only a snapshot that is whole.
+std::optional<Suffix> CatchUpReceiver::take_part() {
+  return entries_.empty() ? std::nullopt : std::optional(take());
+}
+
+Suffix CatchUpReceiver::take() {
+  Suffix suffix{.from = from_, .entries = std::exchange(entries_, {})};
   if (snapshot_) suffix.snapshot = std::make_shared<const Bytes>(std::move(*snapshot_));
   snapshot_.reset();
-  entries_.clear();
-  whole_ = true;
+  from_ = suffix.end();
   return suffix;
 }
 

@@ -1,5 +1,6 @@
 // A large suffix travels in pieces, so that no turn of the leader is long enough to get it deposed. The
-// follower takes it only when it is whole, so it still switches to a leader's log in one step.
+// follower takes it only when it is whole, so it still switches to a leader's log in one step. One that
+// has that log already extends it piece by piece.
 // After a loss the pieces go on from the last that it has.
 #pragma once
 
@@ -56,11 +57,16 @@ class CatchUpReceiver {
  public:
   // The suffix, if this piece completes it and none was lost.
   std::optional<Suffix> add(const Ballot& ballot, SuffixPart piece, Nanos sent_at = 0);
+  // What has come since the last call, for a log that is already the sender's.
+  std::optional<Suffix> take_part();
   std::optional<CatchUpPlace> place() const { return whole_ ? std::nullopt : place_; }
 
  private:
+  Suffix take();
+
   std::optional<CatchUpPlace> place_;
   bool whole_ = false;
+  LogIndex from_ = 0;  // of `entries_`
   std::optional<Bytes> snapshot_;
   std::vector<Bytes> entries_;
 };

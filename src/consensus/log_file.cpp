@@ -1,5 +1,7 @@
 #include "consensus/log_file.h"
 
+#include <deque>
+
 #include "base/codec.h"
 #include "base/hash.h"
 #include "consensus/log_copy.h"
@@ -41,6 +43,29 @@ void catch_up(LogState& own, LogState kept) {
   kept.ceiling = std::max(kept.ceiling, own.ceiling);
   own = std::move(kept);
 }
+
+// Takes encoded bytes, and leaves large arrays where they are.
+class Parts {
+ public:
+  explicit Parts(Bytes opening) : gathered_{std::move(opening)} {}
+
+  void write(const char* data, std::size_t size) {
+    constexpr std::size_t kLargeBytes = 64 << 10;
+    const ByteView bytes(reinterpret_cast<const std::uint8_t*>(data), size);
+    if (size < kLargeBytes) return append(gathered_.back(), bytes);
+    parts_.insert(parts_.end(), {gathered_.back(), bytes});
+    gathered_.emplace_back();
+  }
+  // The last call.
+  std::vector<ByteView> finish() {
+    parts_.emplace_back(gathered_.back());
+    return std::move(parts_);
+  }
+
+ private:
+  std::deque<Bytes> gathered_;
+  std::vector<ByteView> parts_;
+};
 
 }  // namespace
 
@@ -100,6 +125,22 @@ Bytes LogFile::file_of(const LogRecord& whole) const {
 
 void LogFile::replace(Files& files, const LogRecord& whole) const { files.replace(path_, file_of(whole)); }
 
+void LogFile::replace(Files& files, const Marks& marks, const LogState& log) const {
+  std::vector<ByteView> entries;
+  for (LogIndex index = log.snapshot_next(); index < log.end(); ++index) entries.emplace_back(log.at(index));
+  const LogIndex from = log.snapshot_next();
+  const auto suffix = std::tie(from, log.snapshot(), entries, log.successors());
+  const LogRecord unused;
+  Parts record(marker_);
+  msgpack::packer<Parts> out(record);
+  codec::write(out, std::tie(marks, suffix, unused.unused_identity, unused.unused_time));
+  std::vector<ByteView> parts = record.finish();
+  Bytes headers = file_header(FileKind::kInputLog, salt_);
+  append_header_of_parts(headers, parts, salt_);
+  parts.insert(parts.begin(), headers);
+  files.replace_with_parts(path_, parts);
+}
+
 void LogFile::extend(Files& files, const LogRecord& change) const {
   Bytes tail;
   frame(tail, change);
@@ -108,7 +149,7 @@ void LogFile::extend(Files& files, const LogRecord& change) const {
 }
 
 void LogFile::frame(Bytes& file, const LogRecord& record) const {
-  // In place, since a snapshot may have tens of megabytes.
+  // In place, since a commit waits for it.
   const std::size_t start = file.size() + kRecordHeaderBytes;
   file.reserve(start + marker_.size() + encoded_size(record));
   file.resize(start);

@@ -33,7 +33,8 @@ class LogFile {
   LoadedLog load(Files& files, NodeId nodes = kNoNode) const;
   LoadedLog parse(ByteView file, NodeId nodes = kNoNode) const;
   Bytes file_of(const LogRecord& whole) const;
-  // Both are durable on return.
+  // These are durable on return. The first copies no large entry, nor the snapshot.
+  void replace(Files& files, const Marks& marks, const LogState& log) const;
   void replace(Files& files, const LogRecord& whole) const;
   void extend(Files& files, const LogRecord& change) const;
 

@@ -66,7 +66,7 @@ void LogWriter::write(LogState& state, bool whole) {
   lifeline_.on_disk(
       host_, DiskLane::kInputLog,
       [record, log, file = file_, afresh = !appendable_](Files& files) {
-        log ? file.replace(files, {record->marks, log->suffix(-1)})
+        log ? file.replace(files, record->marks, *log)
             : file.extend(files, {record->marks, std::move(record->suffix)});
         if (afresh) drop_damaged_kept_log(files, file, *log);
         return record->marks;

@@ -55,6 +55,7 @@ void Member::handle(NodeId from, Append& append) {
     return take({{.ballot = append.ballot, .admitted = append.admitted}, sender.commit});
   }
   if (append.piece) append.suffix = catch_up_.add(append.ballot, std::move(*append.piece), sender.sent_at);
+  if (append.piece && !append.suffix && log_.accepted == append.ballot) append.suffix = catch_up_.take_part();
   take_waiting();
   const bool waits = !append.outlines.empty() || (!waiting_.empty() && append.suffix &&
                                                   append.suffix->from > log_.end() && !append.piece);

@@ -9,8 +9,8 @@ namespace myelin {
 
 std::size_t TailMemory::budget(std::size_t usual) {
   if (context_.host.memory_limit() == 0) return SIZE_MAX;
-  if (std::exchange(placement_version_, context_.placement.version) != context_.placement.version)
-    measure_room();
+  const std::pair role(context_.placement.version, std::ranges::count(context_.members, context_.self) > 0);
+  if (std::exchange(role_, role) != role) measure_room(role.second);
   const double ceiling = planned_ + unclaimed() - kUnplannedBytes;  // for tails however usual
   return std::max(0.0, std::min(room() + std::min(static_cast<double>(usual), planned_), ceiling));
 }
@@ -25,7 +25,7 @@ bool TailMemory::is_short(std::size_t bytes, std::size_t usual) {
   return lacks;
 }
 
-void TailMemory::measure_room() {
+void TailMemory::measure_room(bool is_member) {
   const Blueprint& run = *context_.run;
   planned_ = 0;
   for (ModuleId module = 0; module < context_.placement.holders.size(); ++module) {
@@ -34,6 +34,7 @@ void TailMemory::measure_room() {
       planned_ += planned_bytes(run.model, run.wiring, run.plan, module);
   }
   spare_ = spare_bytes(run, run.wiring, context_.placement, context_.self, context_.host.memory_limit());
+  if (is_member) spare_ -= member_bytes(run.model);
   context_.claimed_memory->set_room(static_cast<std::int64_t>(claimable_of(spare_)));
 }
 

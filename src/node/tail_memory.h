@@ -17,16 +17,16 @@ class TailMemory {
   bool is_short(std::size_t bytes, std::size_t usual);
 
  private:
-  void measure_room();
+  void measure_room(bool is_member);
   double unclaimed() const { return spare_ - static_cast<double>(context_.claimed_memory->total()); }
   // The rest is for the copies that a repair or a founding makes of the tails.
   double room() const { return unclaimed() / 4; }
   void give_back_what_is_free();
 
   RunContext& context_;
-  std::optional<std::int64_t> placement_version_;
-  double spare_ = 0;    // under that placement
-  double planned_ = 0;  // likewise, for this node's copies
+  std::optional<std::pair<std::int64_t, bool>> role_;  // the placement's version, and whether it is a member
+  double spare_ = 0;                                   // in that role
+  double planned_ = 0;                                 // likewise, for this node's copies
   double most_bytes_ = 0;
   Nanos give_back_at_ = 0;
   Lifeline lifeline_;

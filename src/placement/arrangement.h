@@ -31,6 +31,7 @@ class Arrangement {
   double work(NodeId node) const { return work_[node]; }
   // The share of its threads' time that this takes.
   double load(NodeId node) const { return work_[node] / problem_.nodes[node].power(); }
+  double bytes(NodeId node) const { return bytes_[node]; }
   // By how much of its memory they are too large for it.
   double overfill(NodeId node) const;
   // Messages a tick, in and out, of those copies. A twin's double them, but the earlier of the two counts.

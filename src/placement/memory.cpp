@@ -2,6 +2,7 @@
 
 #include "engine/wiring/shuffle.h"
 #include "model/equations/synapse_system.h"
+#include "protocol/large_samples.h"
 
 namespace myelin {
 namespace {
@@ -105,9 +106,23 @@ double model_bytes(const Model& model) {
   return once + kCopiesOfSetup * arrays;
 }
 
+double member_bytes(const Model& model) {
+  constexpr double kChunkBytes = 32 << 20;
+  constexpr double kShares = 13;
+  constexpr double kKeptTicks = 512;
+  double bytes_in_tick = 0;
+  for (const Sensor& sensor : model.sensors) {
+    const std::size_t bytes = sensor.takes_interventions() ? 0 : sensor.channels * sizeof(float);
+    if (bytes > kLargeSampleBytes) bytes_in_tick += static_cast<double>(bytes);
+  }
+  if (bytes_in_tick == 0) return 0;
+  return kChunkBytes + kShares * std::min<double>(kKeptTicks * bytes_in_tick, kLeastSampleShare);
+}
+
 std::vector<double> node_bytes(const Model& model, const Costs& costs, const Plan& plan, std::size_t nodes,
                                unsigned copies) {
   std::vector<double> bytes(nodes, model_bytes(model));
+  for (const NodeId member : plan.members) bytes[member] += member_bytes(model);
   for (ModuleId module = 0; module < plan.bytes.size(); ++module) {
     for (const NodeId node : std::span(plan.homes[module]).first(copies)) bytes[node] += plan.bytes[module];
     if (copies == 1) bytes[plan.homes[module][1]] += costs.modules[module].tail_bytes;

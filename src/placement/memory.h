@@ -16,7 +16,11 @@ double planned_bytes(const Model& model, const Wiring& wiring, const Plan& plan,
 // The most that the model, less its synapse lists, takes on every node, whether that computes or not.
 double model_bytes(const Model& model);
 
-// By node: the model, the copies that it computes, and the tails of those that it only stores.
+// What a member of the input log needs for the large samples that the model's sensors may get.
+double member_bytes(const Model& model);
+
+// By node: the model, a seat at the input log, the copies that it computes, and the tails of those that it
+// only stores.
 std::vector<double> node_bytes(const Model& model, const Costs& costs, const Plan& plan, std::size_t nodes,
                                unsigned copies);
 

@@ -482,14 +482,19 @@ std::vector<NodeId> choose_members(const std::vector<NodeSpec>& nodes, const Arr
     return on_the_way_ms[node] + (arrangement.load(node) > 0 ? computing_ms : 0) +
            (kWakeMs + kMemberWaitMs * arrangement.load(node)) / nodes[node].speed;
   };
+  const double seat_bytes = member_bytes(arrangement.problem().model);
+  const auto lacks_memory = [&](NodeId node) {
+    return seat_bytes > 0 && nodes[node].memory > 0 &&
+           arrangement.bytes(node) + seat_bytes > nodes[node].memory;
+  };
   std::set<NodeId> twins;
   std::vector<NodeId> candidates = answering(nodes);
   std::vector<NodeId> members;
   const FailureDomains domains(nodes);
   while (members.size() < kMembers) {
     const NodeId member = std::ranges::min(candidates, {}, [&](NodeId node) {
-      return std::tuple(domains.lost_with(node, members), twins.contains(node), delay_ms(node),
-                        arrangement.traffic(node));
+      return std::tuple(domains.lost_with(node, members), lacks_memory(node), twins.contains(node),
+                        delay_ms(node), arrangement.traffic(node));
     });
     members.push_back(member);
     for (const Pair& homes : arrangement.homes()) {

@@ -117,6 +117,15 @@ void append_record_header(Bytes& file, ByteView record, Digest salt) {
   append(file, raw(RecordHeader{size, check_of(size, salt), hash(record, salt)}));
 }
 
+void append_header_of_parts(Bytes& file, std::span<const ByteView> record, Digest salt) {
+  std::size_t size = 0;
+  for (const ByteView part : record) size += part.size();
+  MYELIN_CHECK(size <= UINT32_MAX);
+  auto next = record.begin();
+  const Digest digest = hash_parts([&] { return next == record.end() ? ByteView() : *next++; }, salt);
+  append(file, raw(RecordHeader{static_cast<std::uint32_t>(size), check_of(size, salt), digest}));
+}
+
 void append_record(Bytes& file, ByteView record, Digest salt) {
   append_record_header(file, record, salt);
   append(file, record);

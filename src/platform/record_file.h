@@ -29,6 +29,7 @@ Bytes file_header(FileKind kind, Digest salt);
 // What goes before a record.
 inline constexpr std::size_t kRecordHeaderBytes = 16;
 void append_record_header(Bytes& file, ByteView record, Digest salt);
+void append_header_of_parts(Bytes& file, std::span<const ByteView> record, Digest salt);  // none is empty
 void append_record(Bytes& file, ByteView record, Digest salt);
 
 struct ScannedFile {

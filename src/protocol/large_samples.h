@@ -7,6 +7,8 @@
 namespace myelin {
 
 inline constexpr std::size_t kLargeSampleBytes = 8 << 10;
+// Of a member's memory: see control/input_log/sample_budget.h.
+inline constexpr std::size_t kLeastSampleShare = 16 << 20;
 
 inline bool is_large(Host& host, const PackedSample& sample) {
   return sample.values.bytes().size() > host.small_bytes(kLargeSampleBytes);

@@ -94,6 +94,7 @@ Bytes encode_lists(const Raster& values, Bytes bytes) {
 
 void decode_lists(ByteView bytes, Tick from, Tick to, Raster& values) {
   values.reset(from);
+  values.reserve(bytes.size() / sizeof(std::uint32_t));
   const bool are_empty = bytes.empty();
   for (Tick tick = from; tick < to; ++tick) {
     std::uint32_t count = 0;
@@ -122,6 +123,7 @@ Bytes encode_values(const Raster& values) {
 
 void decode_values(ByteView bytes, Tick from, Tick to, std::uint32_t width, Raster& values) {
   values.reset(from);
+  values.reserve(bytes.size() / sizeof(std::uint32_t));
   for (Tick tick = from; tick < to; ++tick) {
     MYELIN_WELL_FORMED(!bytes.empty() && bytes[0] <= 1);
     const std::size_t size = bytes[0] * sizeof(std::uint32_t) * width;

@@ -28,6 +28,7 @@ class Raster {
   void add_floats(std::span<const float> values);
   // With zeros up to a whole number.
   void add_bytes(ByteView bytes);
+  void reserve(std::size_t values) { values_.reserve(values); }
   void close_tick() { ends_.push_back(values_.size()); }
   void push(std::span<const std::uint32_t> values) {
     add(values);

@@ -1,11 +1,11 @@
 #include "control/input_log/input_log_member.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "control/founding/describe_replica.h"
 #include "control/founding/rivals.h"
-#include "control/input_log/padding.h"
 #include "control/notes.h"
 #include "platform/discard.h"
 #include "store/layout.h"
@@ -46,7 +46,7 @@ void InputLogMember::apply(LogIndex index, const std::shared_ptr<const Bytes>& b
   ledger_.apply(entry);
   search_.see(entry);
   recent_.push_back(bytes);
-  recent_bytes_ += bytes->size();
+  if (std::ssize(recent_) > kChunkPositions) later_bytes_ += bytes->size();
   bytes_since_snapshot_ += bytes->size();
   if ((index + 1) % kChunkPositions == 0) end_chunk();
   context_.update_now();
@@ -84,7 +84,7 @@ void InputLogMember::restore(LogIndex next, ByteView snapshot) {
   MYELIN_WELL_FORMED(next == ledger_.progress().entries && next % kChunkPositions == 0);
   recent_from_ = restored_at_ = next;
   recent_.clear();
-  recent_bytes_ = 0;
+  later_bytes_ = 0;
   snapshots_.clear();
   search_.clear();  // it has not seen the entries that the snapshot stands for
   chunk_store_.restart_at(next);
@@ -124,14 +124,10 @@ std::optional<Bytes> InputLogMember::fill_in(ByteView outline) {
   return seat_ ? seat_->sealers.fill_in(outline) : std::nullopt;
 }
 
-// Only while a whole chunk waits for the disk, since the open one needs more entries before it can go.
-bool InputLogMember::is_full() {
-  constexpr std::size_t kUsualChunkBytes = kChunkPositions * kSealBytesForEachPosition;
-  return seat_ && !snapshots_.empty() &&
-         recent_bytes_ > context_.host.small_bytes(kUsualChunkBytes) + seat_->budget.share();
-}
+// The first chunk needs all its entries before it can go to the disk.
+bool InputLogMember::is_full() { return seat_ && later_bytes_ > seat_->budget.share(); }
 
-std::size_t InputLogMember::bytes_to_spare() { return seat_ ? 3 * seat_->budget.share() : SIZE_MAX; }
+std::size_t InputLogMember::bytes_to_spare() { return seat_ ? 2 * seat_->budget.share() : SIZE_MAX; }
 
 void InputLogMember::receive(NodeId from, msg::Reports& reports) {
   if (!seat_) return;
@@ -237,9 +233,9 @@ void InputLogMember::archive() {
   if (chunk_store_.archived() > recent_from_ && encoded) {
     recent_from_ += kChunkPositions;
     const auto archived = recent_.begin() + kChunkPositions;
-    for (const auto& entry : std::ranges::subrange(recent_.begin(), archived)) recent_bytes_ -= entry->size();
     discard(context_.host, std::vector(std::move_iterator(recent_.begin()), std::move_iterator(archived)));
     recent_.erase(recent_.begin(), archived);
+    for (const auto& entry : recent_ | std::views::take(kChunkPositions)) later_bytes_ -= entry->size();
     if (snapshots_.front()) log_->compact(recent_from_, std::move(*snapshots_.front()));
     snapshots_.pop_front();
   }

@@ -89,7 +89,7 @@ class InputLogMember final : private LogUser {
   LogIndex recent_from_ = 0;
   mutable ReplicaDescriber describer_;
   SampleRereader::Entries recent_;
-  std::size_t recent_bytes_ = 0;
+  std::size_t later_bytes_ = 0;  // of those that are past the first chunk
   std::deque<std::shared_ptr<Bytes>> snapshots_;
   ChunkStore chunk_store_;
   InputSearch search_{context_.run->model.sensors};

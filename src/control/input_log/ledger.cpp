@@ -226,18 +226,18 @@ void Ledger::forget_outcomes(std::uint32_t sensor) {
   old_outcomes_[sensor].forget_before(from);
 }
 
-bool Ledger::is_squeezed(const SampleWindow& ticks) const {
+bool Ledger::is_squeezed(const SampleWindow& ticks, std::size_t most_bytes) const {
   if (ticks.count() <= kFewValues) return false;
   std::size_t values = 0;
   for (const SampleWindow& each : samples_) values += each.count();
-  return values * sizeof(float) > most_bytes_;
+  return values * sizeof(float) > most_bytes;
 }
 
 bool Ledger::has_room(std::uint32_t sensor) const {
   const SampleWindow& ticks = samples_[sensor];
   const Tick unsaved = ticks.to() - progress_.saved;
   const std::size_t most_values = kMostKeptValues / std::max<std::size_t>(samples_.size(), 4);
-  if (is_squeezed(ticks)) return unsaved < kLeastKeptTicks;
+  if (is_squeezed(ticks, most_bytes_)) return unsaved < kLeastKeptTicks;
   return unsaved < kFeedHistory || (unsaved < kMaxUnsavedTicks && ticks.count() < most_values);
 }
 
@@ -245,7 +245,7 @@ bool Ledger::has_room(std::uint32_t sensor) const {
 // link.
 void Ledger::drop_saved(std::uint32_t sensor) {
   SampleWindow& ticks = samples_[sensor];
-  const Tick slack = is_squeezed(ticks) ? kLeastKeptTicks : kFeedHistory - kLongestReach;
+  const Tick slack = is_squeezed(ticks, most_bytes_ / 4) ? kLeastKeptTicks : kFeedHistory - kLongestReach;
   const Tick history = ticks.count() > kFewValues ? setup_.model.sensors[sensor].delay + slack : kFeedHistory;
   ticks.drop_before(std::min(progress_.saved - std::min(history, kFeedHistory), ticks.to()));
 }

@@ -80,7 +80,7 @@ class Ledger {
 
   void note_compared(const entry::Save& save);
   bool has_room(std::uint32_t sensor) const;
-  bool is_squeezed(const SampleWindow& ticks) const;
+  bool is_squeezed(const SampleWindow& ticks, std::size_t most_bytes) const;
   void drop_saved(std::uint32_t sensor);
   void note_outcomes(std::uint32_t sensor, const entry::Seal& seal);
   void forget_outcomes(std::uint32_t sensor);

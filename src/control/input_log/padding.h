@@ -5,9 +5,6 @@
 
 namespace myelin {
 
-// Each chunk ends with a snapshot of the recent samples, which a chunk should outweigh.
-inline constexpr std::size_t kSealBytesForEachPosition = 8192;
-
 // Members keep a chunk of entries in memory and send it to newcomers, and a chunk is a count of them. So a
 // large entry is made to take up more positions.
 inline void propose_padded(ReplicatedLog& log, const Entry& entry, std::size_t bytes_for_each_position,

@@ -1,5 +1,6 @@
 #include "control/input_log/sample_budget.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "control/repair/memory_budget.h"
@@ -8,11 +9,10 @@
 namespace myelin {
 namespace {
 
-// The windows are in the tick path and in two snapshots too, and tails have a quarter.
-constexpr double kSharesOfSpare = 12;
-// Nodes of one host count as under one limit, so the spare memory may be much more than it seems.
-constexpr double kLeastShare = 16 << 20;
+// The windows are in the tick path and in snapshots too, so samples may take fifteen. Tails have five.
+constexpr double kSharesOfSpare = 20;
 constexpr double kMostSmallPieces = 512;  // for the simulation
+constexpr std::size_t kTightShare = 3 * kLeastSampleShare;
 constexpr Tick kTicksOfAShare = 256;
 
 }  // namespace
@@ -24,7 +24,8 @@ std::size_t SampleBudget::share() {
     const Blueprint& run = *context_.run;
     const double spare = spare_bytes(run, run.wiring, context_.placement, context_.self, limit);
     const auto most = static_cast<double>(context_.host.small_bytes(SIZE_MAX)) * kMostSmallPieces;
-    share_ = static_cast<std::size_t>(std::min(std::max(spare / kSharesOfSpare, kLeastShare), most));
+    share_ =
+        static_cast<std::size_t>(std::min(std::max<double>(spare / kSharesOfSpare, kLeastSampleShare), most));
   }
   return share_;
 }
@@ -43,7 +44,19 @@ bool SampleBudget::admits(Tick tick, std::size_t bytes) {
   return false;
 }
 
+// Each thread's arena would keep the most that it ever had. But fresh memory is slow to touch.
+void SampleBudget::give_back_what_is_free() {
+  untrimmed_bytes_ = 0;
+  context_.host.expect_large_buffers();
+  context_.host.disk(DiskLane::kArchive, [](Files& /*files*/) { malloc_trim(0); }, [] {});
+}
+
 void SampleBudget::note(const entry::Seal& seal) {
+  for (const auto* samples : {&seal.accepted, &seal.late}) {
+    for (const PackedSample& sample : *samples)
+      untrimmed_bytes_ += is_large(context_.host, sample) ? sample.values.bytes().size() : 0;
+  }
+  if (share() < kTightShare && untrimmed_bytes_ > kLeastSampleShare / 2) give_back_what_is_free();
   if (!context_.run->options.paced || context_.run->model.sensors[seal.sensor].takes_interventions()) return;
   for (const PackedSample& sample : seal.accepted) {
     if (!is_large(context_.host, sample)) continue;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "protocol/blocks.h"
 #include "protocol/run_context.h"
 
 namespace myelin {
@@ -13,6 +14,10 @@ class SampleBudget {
   explicit SampleBudget(const RunContext& context) : context_(context) {}
 
   std::size_t share();
+  // For padding seals. Each chunk ends with a snapshot of the recent samples, which a chunk should outweigh.
+  std::size_t bytes_for_each_position() {
+    return std::clamp<std::size_t>(share() / kChunkPositions, 4096, 8192);
+  }
 
   // Whether an offer of that size can be held. Those that can wait leave room for the others.
   bool has_room(std::size_t bytes, bool can_wait) { return held_ + bytes <= share() / (can_wait ? 2 : 1); }
@@ -24,12 +29,15 @@ class SampleBudget {
   void note(const entry::Seal& seal);
 
  private:
+  void give_back_what_is_free();
+
   const RunContext& context_;
   std::optional<std::int64_t> placement_version_;
   std::size_t share_ = 0;  // under that placement
   std::size_t held_ = 0;
   std::multimap<Tick, std::size_t> accepted_;  // lately
   Nanos warn_at_ = INT64_MIN;
+  std::size_t untrimmed_bytes_ = 0;
 };
 
 }  // namespace myelin

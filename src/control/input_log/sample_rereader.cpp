@@ -6,20 +6,22 @@
 namespace myelin {
 
 const Bytes* SampleRereader::stored_entry(LogIndex index) {
-  const LogIndex start = round_down(index, kChunkPositions);
-  if (const auto chunk = chunks_.find(start); chunk != chunks_.end()) return &chunk->second[index - start];
+  constexpr std::size_t kPieceBytes = 4 << 20;
+  for (const auto& [first, entries] : pieces_) {
+    if (first <= index && index < first + std::ssize(entries)) return &entries[index - first];
+  }
   if (reading_ || !context_.reached(retry_at_)) return nullptr;
   reading_ = true;
   lifeline_.on_disk(
       context_.host, DiskLane::kArchive,
-      [run = context_.run->id, start](Files& files) {
-        return read_chunk(files, run, kLogStream, start, SIZE_MAX);
+      [run = context_.run->id, index](Files& files) {
+        return read_chunk(files, run, kLogStream, index, kPieceBytes);
       },
-      [this, start](std::vector<Bytes> entries, const std::string& /*error*/) {
+      [this, index](std::vector<Bytes> entries, const std::string& /*error*/) {
         reading_ = false;
-        if (!entries.empty()) return void(chunks_[start] = std::move(entries));
+        if (!entries.empty()) return void(pieces_[index] = std::move(entries));
         // The other members feed the modules until this one has copied it.
-        store_.doubt(start);
+        store_.doubt(index);
         retry_at_ = context_.host.now() + kAnswerTime;
       });
   return nullptr;
@@ -47,10 +49,12 @@ void SampleRereader::poll(const Entries& recent) {
   const std::int64_t revision = search_.revision();
   while (const Bytes* entry = read(searched())) search_.reread(decode_entry(*entry));
   if (revision != search_.revision()) context_.wake_at(context_.now);
-  std::erase_if(chunks_, [&, next = searched()](const auto& chunk) {
-    if (next && round_down(*next, kChunkPositions) == chunk.first) return false;
-    return std::ranges::none_of(ledger_.backlogs(), [&](const auto& backlog) {
-      return round_down(backlog.second.next, kChunkPositions) == chunk.first;
+  std::erase_if(pieces_, [&, next = searched()](const auto& piece) {
+    const auto has = [&](LogIndex index) {
+      return piece.first <= index && index < piece.first + std::ssize(piece.second);
+    };
+    return !(next && has(*next)) && std::ranges::none_of(ledger_.backlogs(), [&](const auto& backlog) {
+      return has(backlog.second.next);
     });
   });
 }

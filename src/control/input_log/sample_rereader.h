@@ -21,15 +21,15 @@ class SampleRereader {
   void poll(const Entries& recent);
 
  private:
-  // Null until its chunk has been read.
+  // Null until its piece has been read.
   const Bytes* stored_entry(LogIndex index);
 
   RunContext& context_;
   Ledger& ledger_;
   InputSearch& search_;
   ChunkStore& store_;
-  std::map<LogIndex, std::vector<Bytes>>
-      chunks_;  // by their starts: those in which a backlog or the search goes on
+  // Of chunks, by their first entries: those in which a backlog or the search goes on.
+  std::map<LogIndex, std::vector<Bytes>> pieces_;
   bool reading_ = false;
   Nanos retry_at_ = INT64_MIN;
   Lifeline lifeline_;

@@ -493,7 +493,7 @@ void SampleSealer::propose(Tick to, SilentSeals* silent) {
   // One past the end must not come after the entry that ends the run.
   if (silent == nullptr || !seal.is_silent() || seal.from >= ledger_.progress().end) {
     Bytes outline = spec_.takes_interventions() ? Bytes() : outline_of(context_.host, seal);
-    return propose_padded(log_, std::move(seal), kSealBytesForEachPosition, std::move(outline));
+    return propose_padded(log_, std::move(seal), budget_.bytes_for_each_position(), std::move(outline));
   }
   const auto [shared, is_first] = silent->try_emplace({seal.from, seal.to}, seal);
   if (is_first) return;

@@ -36,6 +36,19 @@ TEST_F(CatchUp, ReachesTheEndOfALogThatGrows) {
   EXPECT_EQ(encode(suffix), encode(log.suffix(3)));
 }
 
+TEST_F(CatchUp, ExtendsALogOfTheSameLeaderPieceByPiece) {
+  LogState follower;
+  const auto rest = transfer(0, [&](int count) {
+    if (count > 0) {
+      EXPECT_TRUE(follower.adopt({}, receiver.take_part().value()));
+    }
+    return true;
+  });
+  EXPECT_LT(rest.value().entries.size(), 20);
+  EXPECT_TRUE(follower.adopt({}, *rest));
+  EXPECT_EQ(encode(follower.suffix(0)), encode(log.suffix(0)));
+}
+
 TEST_F(CatchUp, TurnsToTheSnapshotIfItsEntriesAreForgotten) {
   const auto suffix = transfer(3, [&](int count) {
     if (count == 2) log.compact(150, Bytes(3'000'000, 9));
