@@ -20,6 +20,8 @@ constexpr std::size_t kMessageOffers = kMaxClientValues / 32;
 // A connection with much more is closed. Early samples leave room, so that those that are due wait little.
 constexpr std::size_t kMostBacklog = std::size_t{32} << 20;
 constexpr std::size_t kMostEarlyBacklog = std::size_t{1} << 20;
+// Of early samples that a member has read and not kept. It may have no room for them yet.
+constexpr std::size_t kMostUnheldBytes = std::size_t{2} << 20;
 // Of interventions that are sent again with the offers that close their ticks.
 constexpr std::size_t kRidingBytes = std::size_t{32} << 10;
 constexpr Nanos kUnreachedAfter = 3 * kResendPeriod;
@@ -352,6 +354,7 @@ bool SensorSender::queue_unheld(Seat& seat, Nanos now) {
   const bool has_news = std::exchange(seat.searched, seat.confirmed) != seat.confirmed;
   bool holds_all = true;
   bool in_doubt = false;
+  std::size_t unheld_bytes = 0;
   for (auto next = pending_.lower_bound(std::max(seat.unheld_from, Id{early_from_, 0}));
        next != pending_.end() && next->first.first <= last && (has_news || !in_doubt); ++next) {
     const auto& [id, pending] = *next;
@@ -359,6 +362,8 @@ bool SensorSender::queue_unheld(Seat& seat, Nanos now) {
     const Nanos copy = pending.copies[&seat - seats_.data()];
     if (pending.sent == kNever || copy == kHeld) continue;
     holds_all = false;
+    if (unheld_bytes >= kMostUnheldBytes) return true;
+    if (copy != 0 && copy < seat.confirmed && !intervenes_) unheld_bytes += bytes_on_wire(pending.offer);
     copy < seat.confirmed ? void(seat.queue.insert(id)) : void(in_doubt = true);
   }
   return in_doubt;

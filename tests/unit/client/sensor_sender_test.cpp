@@ -221,6 +221,17 @@ TEST_F(Sending, EarlySamplesGoAgainOnlyToAMemberThatLacksThem) {
   EXPECT_THAT(ticks_sent(), ElementsAre(Pair(1, ElementsAre(7000, 7001))));
 }
 
+TEST_F(Sending, AMemberWithoutRoomGetsOnlyTheFirstEarlyFramesAgain) {
+  const PackedFloats frame = std::vector(1 << 18, 0.5F);
+  for (Tick tick = 7000; tick < 7010; ++tick) client.sensor(0).offer({{tick, frame}}, [](const auto&) {});
+  poll();
+  pass(20 * kMillisecond);
+  holds(2, {});
+  host.sent.clear();
+  pass(30 * kMillisecond);
+  EXPECT_THAT(ticks_sent(), ElementsAre(Pair(2, ElementsAre(7000, 7001))));
+}
+
 // To begin anew means to go through all unanswered samples, under the lock that `send` needs. It shows in
 // that the member's queue is dropped.
 TEST_F(Sending, BeginsAnewWithALostMemberOnceAndNotAtEachRefusedCall) {
