@@ -40,8 +40,7 @@ void Trial::lose_a_pair() {
   constexpr std::array<NodeId, 2> kPair{3, 4};
   Random& random = cluster_.random();
   const Tick first = cluster_.setup().options.first_tick;
-  // A run that begins late gets them only after 5 s.
-  cluster_.await("reserves", 10 * kSecond,
+  cluster_.await("reserves", 5 * kSecond,
                  [&] { return cluster_.placement().reserves.size() == cluster_.placement().holders.size(); });
   world().run_for(kSecond / 2);
   await_ticks(random.between(first + kChunkTicks / 2, operator_.wanted - kChunkTicks / 2));
