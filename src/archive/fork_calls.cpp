@@ -78,16 +78,6 @@ void restore(Files& files, RunId run, const PutTail& request) {
   if (request.tail.checkpoint) files.rename(path, path_with(layout::kKeptPrefix));
 }
 
-// Nothing is recomputed from a block after the snapshot's tick.
-BlockPtr abridge(Files& files, const BlockPtr& spilled, Tick tick) {
-  auto block = std::make_shared<Block>(*with_spikes(spilled));
-  if (block->from < tick) block->intake = unspill(files, spilled)->intake;
-  // Or the disk of a local fork would look for the rest in a file of this one.
-  block->spilled.reset();
-  block->spilled_bytes = 0;
-  return block;
-}
-
 template <class Item>
 std::vector<std::vector<Item>> in_portions(std::vector<Item> items, const auto& size_of) {
   constexpr std::size_t kPortionBytes = 4 << 20;
@@ -117,7 +107,8 @@ ForkAnswer get_snapshots(Files& files, const Setup& setup, const GetSnapshots& r
     }
     for (BlockPtr& block : snapshot.blocks) {
       if (!is_spilled(block)) continue;
-      block = abridge(files, block, request.tick);
+      // Nothing is recomputed from a block after the snapshot's tick.
+      block = with_spikes(files, block, block->from < request.tick);
       answer.abridged = true;
     }
     bytes += encoded_size(snapshot);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "protocol/leads.h"
@@ -44,12 +45,16 @@ void Computation::start_over() {
   output_->fail = [this](const std::string& cause) { fail(": " + cause); };
   checkpoint_ = handed_until_ = taken_until_ = -1;
   ticks_on_time_ = 0;
+  sent_.clear();
+  unsaved_spikes_ = 0;
   loader_.reset();
   limits_.reset();
 }
 
 void Computation::poll(Conditions conditions) {
   const Tail& tail = tails_.tail();
+  for (; !sent_.empty() && sent_.front().first <= context_.progress.saved; sent_.pop_front())
+    unsaved_spikes_ -= sent_.front().second;
   RunnerOrders orders{.room_until = conditions.may_grow ? room_until() : tail.end(),
                       .wants_checkpoint = std::exchange(checkpoint_wanted_, false),
                       .wants_midway = std::exchange(midway_wanted_, false),
@@ -96,16 +101,15 @@ CheckpointPtr Computation::checkpoint_to_load() const {
 }
 
 void Computation::go_on_from_midway(Tick tick, Bytes state) {
-  if (!learns_) midway_ = {.module = module_, .tick = tick, .state = std::move(state)};
+  if (!learns_) midway_ = std::make_shared<Checkpoint>(Checkpoint{.module = module_, .tick = tick, .state = std::move(state)});
 }
 
 CheckpointPtr Computation::midway_to_load() {
   const Tail& tail = tails_.tail();
   if (!midway_ || midway_->tick >= tail.end() + kBlockTicks) return nullptr;
-  auto midway = std::make_shared<Checkpoint>(*std::exchange(midway_, std::nullopt));
-  if (midway->tick <= std::max(bound_for(), tail.start() + kBlockTicks)) return nullptr;
-  midway->digest = tail.digest_at(round_down(midway->tick, kBlockTicks));
-  return midway;
+  if (midway_->tick <= std::max(bound_for(), tail.start() + kBlockTicks)) return midway_ = nullptr;
+  midway_->digest = tail.digest_at(round_down(midway_->tick, kBlockTicks));
+  return midway_;
 }
 
 void Computation::offer_tail(RunnerOrders& orders) {
@@ -123,7 +127,9 @@ void Computation::offer_tail(RunnerOrders& orders) {
     return;
   }
   const CheckpointPtr midway = midway_to_load();
-  if (midway || checkpoint) offer_checkpoint(midway ? midway : checkpoint, orders);
+  if ((midway || checkpoint) && !offer_checkpoint(midway ? midway : checkpoint, orders)) return;
+  if (midway) midway_.reset();
+  intake_.forget_recalled();
   if (bound_for() < tail.start()) return;
   handed_until_ = std::max(handed_until_, round_down(bound_for(), kBlockTicks));
   for (; handed_until_ < tail.end(); handed_until_ += kBlockTicks) {
@@ -134,16 +140,19 @@ void Computation::offer_tail(RunnerOrders& orders) {
   orders.logged_end = tail.end();
 }
 
-void Computation::offer_checkpoint(const CheckpointPtr& checkpoint, RunnerOrders& orders) {
+bool Computation::offer_checkpoint(const CheckpointPtr& checkpoint, RunnerOrders& orders) {
   const Tail& tail = tails_.tail();
-  loader_.reset();
-  orders.checkpoint = checkpoint;
-  checkpoint_ = checkpoint->tick;
-  handed_until_ = round_down(checkpoint_, kBlockTicks);
+  const Tick first = round_down(checkpoint->tick, kBlockTicks);
   const Tick needed =
       std::max(first_whole_block(context_.run->options, tail), context_.progress.saved - kFeedHistory);
-  for (Tick from = round_down(needed, kBlockTicks); from < handed_until_; from += kBlockTicks)
-    orders.recent.push_back(with_spikes(tail.block_at(from)));
+  auto recent = intake_.recall(tail, round_down(needed, kBlockTicks), first);
+  if (!recent) return false;
+  loader_.reset();
+  orders.recent = std::move(*recent);
+  orders.checkpoint = checkpoint;
+  checkpoint_ = checkpoint->tick;
+  handed_until_ = first;
+  return true;
 }
 
 // Far enough that no tick waits while this thread is held up, unless blocks are large, or the checkpoints of
@@ -165,7 +174,13 @@ Tick Computation::room_until() const {
 
 void Computation::take(const BlockPtr& block, const CheckpointPtr& checkpoint, const PageFilePtr& page) {
   Tail& tail = tails_.tail();
-  if (!block->is_stub()) taken_until_ = block->to();
+  if (!block->is_stub()) {
+    taken_until_ = block->to();
+    // A spike counts once for each link that it takes.
+    const std::size_t sent = std::min(std::reduce(block->spikes.begin(), block->spikes.end(), std::size_t{0}),
+                                      std::reduce(block->link_spikes.begin(), block->link_spikes.end()));
+    unsaved_spikes_ += sent_.emplace_back(taken_until_, sent).second;
+  }
   for (const std::int64_t lateness_us : block->lateness_us)
     ticks_on_time_ = lateness_us > 0 ? 0 : ticks_on_time_ + 1;
   if (block->from < tail.start()) return;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "node/head_start.h"
 #include "node/intake_loader.h"
 #include "node/page_loader.h"
@@ -43,6 +45,8 @@ class Computation {
   Nanos tick_cost() const { return output_->tick_cost; }
   std::uint64_t tick_events() const { return output_->tick_events; }
   bool follows() const { return output_->follows; }
+  // At most, of the spikes that its runner keeps for other modules until their ticks are saved.
+  std::size_t unsaved_spike_bytes() const { return unsaved_spikes_ * sizeof(NeuronId); }
   bool built() const { return output_->built; }
   // Of its latest blocks' ticks, how many in a row.
   Tick ticks_on_time() const { return ticks_on_time_; }
@@ -51,7 +55,8 @@ class Computation {
   void offer_tail(RunnerOrders& orders);
   CheckpointPtr checkpoint_to_load() const;
   CheckpointPtr midway_to_load();
-  void offer_checkpoint(const CheckpointPtr& checkpoint, RunnerOrders& orders);
+  // False until the spikes before it have been read.
+  bool offer_checkpoint(const CheckpointPtr& checkpoint, RunnerOrders& orders);
   Tick room_until() const;
   void take(const BlockPtr& block, const CheckpointPtr& checkpoint, const PageFilePtr& page);
   void fail(const std::string& failure);
@@ -65,11 +70,13 @@ class Computation {
   const bool learns_ = learns(*context_.run, module_);
   bool checkpoint_wanted_ = false;
   bool midway_wanted_ = false;
-  std::optional<Checkpoint> midway_;  // a twin's, until the tail has the blocks before it
+  std::shared_ptr<Checkpoint> midway_;  // a twin's, until the tail has the blocks before it
   std::optional<PageLoader> loader_;
   IntakeLoader intake_{context_.host};
   Tick taken_until_ = -1;  // from the runner
   Tick ticks_on_time_ = 0;
+  std::deque<std::pair<Tick, std::size_t>> sent_;  // each unsaved block's end and spikes
+  std::size_t unsaved_spikes_ = 0;
 
   // What the runner has been told.
   Tick checkpoint_ = -1;

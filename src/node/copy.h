@@ -68,6 +68,7 @@ class Copy {
     constexpr Tick kUsual = 2 * kChunkTicks;
     return computation_ ? bytes() * kUsual / std::max(kUsual, newest().end() - newest().start()) : 0;
   }
+  std::size_t unsaved_spike_bytes() const { return computation_ ? computation_->unsaved_spike_bytes() : 0; }
   bool has_pages() const { return tail().has_pages(); }
   void doubt_pages() { pages_.doubt_all(); }
   void doubt_snapshot(std::uint32_t number) { snapshots_.doubt(number); }

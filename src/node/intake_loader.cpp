@@ -26,4 +26,27 @@ BlockPtr IntakeLoader::take(const Tail& tail, Tick from, Tick runner) {
   return nullptr;
 }
 
+std::optional<std::vector<BlockPtr>> IntakeLoader::recall(const Tail& tail, Tick from, Tick to) {
+  std::vector<BlockPtr> blocks;
+  for (Tick tick = from; tick < to; tick += kBlockTicks) {
+    const BlockPtr& wanted = tail.block_at(tick);
+    const auto known = recalled_.find(tick);
+    blocks.push_back(known != recalled_.end() && known->second->digest == wanted->digest ? known->second : wanted);
+  }
+  if (std::ranges::none_of(blocks, is_spilled)) return blocks;
+  if (std::exchange(reading_, true)) return std::nullopt;
+  lifeline_.on_disk(
+      host_, DiskLane::kArchive,
+      [blocks = std::move(blocks)](Files& files) {
+        std::map<Tick, BlockPtr> recalled;
+        for (const BlockPtr& block : blocks) recalled[block->from] = with_spikes(files, block);
+        return recalled;
+      },
+      [this](std::map<Tick, BlockPtr> recalled, const std::string& error) {
+        reading_ = !error.empty();
+        recalled_ = std::move(recalled);
+      });
+  return std::nullopt;
+}
+
 }  // namespace myelin

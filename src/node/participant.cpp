@@ -274,7 +274,7 @@ bool Participant::keep_tails_in_budget() {
   std::size_t bytes = 0;
   std::size_t usual = 0;
   for (const auto& [module, copy] : copies_) {
-    bytes += copy.bytes();
+    bytes += copy.bytes() + copy.unsaved_spike_bytes();
     usual += copy.usual_bytes();
   }
   // Readers and standbys want the newest blocks.

@@ -19,9 +19,9 @@ Bytes only_spikes(const Bytes& record) {
 
 BlockPtr spill(const Block& block, SpilledBlock place) {
   auto rest = std::make_shared<Block>(block);
-  place.spikes = block.spilled ? block.spilled->spikes : only_spikes(block.record);
   rest->spilled = std::make_shared<SpilledBlock>(std::move(place));
   rest->record = Bytes();
+  rest->unrecorded = Bytes();
   rest->intake.clear();
   rest->spilled_bytes += block.bytes() - rest->bytes();
   return rest;
@@ -29,7 +29,7 @@ BlockPtr spill(const Block& block, SpilledBlock place) {
 
 BlockPtr unspill(Files& files, const BlockPtr& block) {
   if (!is_spilled(block)) return block;
-  const auto& [file, offset, size, spikes] = *block->spilled;
+  const auto& [file, offset, size] = *block->spilled;
   try {
     BlockPtr whole = read_block(files, file->run, {{file, &file->path}, offset, size});
     if (whole && key_of(whole) == key_of(block) && whole->digest == block->digest) return whole;
@@ -44,10 +44,11 @@ void unspill(Files& files, std::vector<BlockPtr>& blocks) {
   for (BlockPtr& block : blocks) block = unspill(files, block);
 }
 
-BlockPtr with_spikes(const BlockPtr& block) {
+BlockPtr with_spikes(Files& files, const BlockPtr& block, bool with_intake) {
   if (!is_spilled(block)) return block;
-  auto recalled = std::make_shared<Block>(*block);
-  recalled->record = block->spilled->spikes;
+  auto recalled = std::make_shared<Block>(*unspill(files, block));
+  recalled->record = only_spikes(recalled->record);
+  if (!with_intake) recalled->intake.clear();
   return recalled;
 }
 

@@ -1,4 +1,4 @@
-// A node that is short of memory spills blocks: it keeps their digests, counts and spikes, and reads the rest
+// A node that is short of memory spills blocks: it keeps their digests and counts, and reads the rest
 // from the module log when it is needed.
 #pragma once
 
@@ -22,7 +22,6 @@ struct SpilledBlock {
   std::shared_ptr<const SpillFile> file;
   std::size_t offset = 0;  // of its record, with the framing
   std::size_t size = 0;
-  Bytes spikes;  // its RecordBlock, without probes and actuators
 };
 
 // Smaller ones are not worth a read.
@@ -31,10 +30,10 @@ inline constexpr std::size_t kLeastSpilledBytes = 8 << 10;
 BlockPtr spill(const Block& block, SpilledBlock place);
 inline bool is_spilled(const BlockPtr& block) { return block->spilled != nullptr; }
 
-// The rest take blocks of either kind. These two throw DiskError.
+// The rest take blocks of either kind. They throw DiskError.
 BlockPtr unspill(Files& files, const BlockPtr& block);
 void unspill(Files& files, std::vector<BlockPtr>& blocks);
-// One whose record has at least the spikes.
-BlockPtr with_spikes(const BlockPtr& block);
+// Of a spilled one it leaves out the probes and actuator values, and the intake unless asked.
+BlockPtr with_spikes(Files& files, const BlockPtr& block, bool with_intake = false);
 
 }  // namespace myelin

@@ -7,13 +7,6 @@
 #include "store/spill.h"
 
 namespace myelin {
-namespace {
-
-std::size_t bytes_saved_by(const Block& block) {
-  return block.spilled ? block.spilled_bytes - block.spilled->spikes.size() : 0;
-}
-
-}  // namespace
 
 std::vector<Bytes> items_of(const std::vector<BlockPtr>& blocks, Files* files) {
   std::vector<Bytes> items;
@@ -88,14 +81,14 @@ void Tail::extend(BlockPtr block) {
   }
   stub_.reset();
   bytes_ += block->bytes();
-  spilled_bytes_ += bytes_saved_by(*block);
+  spilled_bytes_ += block->spilled_bytes;
   blocks_.push_back(std::move(block));
 }
 
 void Tail::exchange(BlockPtr block) {
   BlockPtr& held = blocks_.at((block->from - start_) / kBlockTicks);
   MYELIN_CHECK(held->digest == block->digest && held->bytes() == block->bytes());
-  spilled_bytes_ += bytes_saved_by(*block) - bytes_saved_by(*held);
+  spilled_bytes_ += block->spilled_bytes - held->spilled_bytes;
   held = std::move(block);
 }
 
@@ -119,7 +112,7 @@ void Tail::prune(Tick settled, Tick archived) {
   const Tick keep = round_down(std::min({checkpoints_.front()->tick, archived, end()}), kChunkTicks);
   for (; start_ < keep; start_ += kBlockTicks) {
     bytes_ -= blocks_.front()->bytes();
-    spilled_bytes_ -= bytes_saved_by(*blocks_.front());
+    spilled_bytes_ -= blocks_.front()->spilled_bytes;
     blocks_.pop_front();
   }
 }

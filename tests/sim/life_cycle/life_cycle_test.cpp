@@ -442,6 +442,24 @@ TEST_P(OldDisks, ReadErrorsThatPassCostTwoMembersNoLog) {
   save_on(1000);
 }
 
+// The leader may call both back into the run before it has noticed that it is alone.
+TEST_P(OldDisks, ALeaderThatIsAboutToResignHasNoLogSetAside) {
+  site.found(100);
+  for (int round = 0; round < 10; ++round) {
+    const NodeId leader = site.view().leader();
+    ASSERT_NE(leader, kNoNode);
+    for (const NodeId machine : {(leader + 1) % 3, (leader + 2) % 3}) {
+      world[machine].files().unreadable = {std::string(layout::kCurrent),
+                                           layout::input_log(site.folder().id) + "/input.log"};
+      site.start(machine);
+    }
+    world.run_for(2 * kSecond);
+    for (const NodeId machine : site.listed()) world[machine].files().unreadable.clear();
+    world.run_for(5 * kSecond + round * 37 * kMillisecond);
+    ASSERT_NO_FATAL_FAILURE(save_on(100));
+  }
+}
+
 TEST_P(OldDisks, AMemberWhoseLogStaysUnreadableGetsAnother) {
   site.found(100);
   Disk& disk = world[1].files();

@@ -56,6 +56,20 @@ TEST_F(SpillTest, OnlySyncedBlocksLeaveTheMemory) {
   expect_all_blocks_within_the_budget();
 }
 
+TEST_F(SpillTest, SpikesLeaveTheMemoryToo) {
+  const Bytes spikes(kBudget / 8, 7);
+  for (Tick from = kSpillTestEnd; from < 2 * kSpillTestEnd; from += kBlockTicks) {
+    auto block = std::make_shared<Block>(*testing::block_at(from));
+    block->record = encode_record_block({block->digest, spikes});
+    block->unrecorded = spikes;
+    log->tail(0).extend(block);
+  }
+  wait();
+  EXPECT_LE(log->tail(0).resident_bytes(), kBudget);
+  const BlockPtr recalled = with_spikes(files(), log->tail(0).block_at(kSpillTestEnd));
+  EXPECT_TRUE(decode_record_block(recalled->record).spikes == spikes && recalled->unrecorded == spikes);
+}
+
 TEST_F(SpillTest, AStartLoadsNoneAndWritesThemAllAgain) {
   wait();
   log.emplace(context, recover_log(files(), *context.run, std::nullopt, {},
