@@ -101,7 +101,9 @@ CheckpointPtr Computation::checkpoint_to_load() const {
 }
 
 void Computation::go_on_from_midway(Tick tick, Bytes state) {
-  if (!learns_) midway_ = std::make_shared<Checkpoint>(Checkpoint{.module = module_, .tick = tick, .state = std::move(state)});
+  if (!learns_)
+    midway_ =
+        std::make_shared<Checkpoint>(Checkpoint{.module = module_, .tick = tick, .state = std::move(state)});
 }
 
 CheckpointPtr Computation::midway_to_load() {

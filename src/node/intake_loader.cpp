@@ -31,7 +31,8 @@ std::optional<std::vector<BlockPtr>> IntakeLoader::recall(const Tail& tail, Tick
   for (Tick tick = from; tick < to; tick += kBlockTicks) {
     const BlockPtr& wanted = tail.block_at(tick);
     const auto known = recalled_.find(tick);
-    blocks.push_back(known != recalled_.end() && known->second->digest == wanted->digest ? known->second : wanted);
+    blocks.push_back(known != recalled_.end() && known->second->digest == wanted->digest ? known->second
+                                                                                         : wanted);
   }
   if (std::ranges::none_of(blocks, is_spilled)) return blocks;
   if (std::exchange(reading_, true)) return std::nullopt;

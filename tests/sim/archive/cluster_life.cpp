@@ -135,16 +135,23 @@ void ClusterLife::interrupt_run() {
   // Unless the run has ended meanwhile, it is halted, and nothing repairs it.
   if (random().chance(0.5) && shortfall(false).empty()) {
     world_.run_for(random().spread(1, 3000) * kMillisecond);
+    const std::vector<NodeId> before = site_.listed();
     if (site_.verify().empty()) lose_host();
+    // No file gives up a member of a halted run.
+    for (const NodeId machine : before) {
+      if (std::ranges::count(site_.listed(), machine) == 0) site_.without.insert(machine);
+    }
   }
   if (random().chance(0.5)) {
     site_.resume(end, end);
-    return note_end(runs_.emplace_back(), site_.view().progress());
+    note_end(runs_.emplace_back(), site_.view().progress());
+  } else {
+    spdlog::info("** stop");
+    const Progress progress = site_.stop();
+    require(progress.saved >= saved, "a stop kept {} of {} saved ticks", progress.saved, saved);
+    note_end(runs_.emplace_back(), progress);
   }
-  spdlog::info("** stop");
-  const Progress progress = site_.stop();
-  require(progress.saved >= saved, "a stop kept {} of {} saved ticks", progress.saved, saved);
-  note_end(runs_.emplace_back(), progress);
+  site_.without.clear();
 }
 
 void ClusterLife::resume_run(SavedRun& run) {

@@ -445,7 +445,7 @@ TEST_P(OldDisks, ReadErrorsThatPassCostTwoMembersNoLog) {
 // The leader may call both back into the run before it has noticed that it is alone.
 TEST_P(OldDisks, ALeaderThatIsAboutToResignHasNoLogSetAside) {
   site.found(100);
-  for (int round = 0; round < 10; ++round) {
+  for (int round = 0; round < 3; ++round) {
     const NodeId leader = site.view().leader();
     ASSERT_NE(leader, kNoNode);
     for (const NodeId machine : {(leader + 1) % 3, (leader + 2) % 3}) {

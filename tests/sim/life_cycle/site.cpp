@@ -186,6 +186,7 @@ void Site::cut_power() {
 
 std::shared_ptr<const Setup> Site::present(Setup setup) const {
   fit_nodes(setup, specs());
+  for (NodeSpec& node : setup.nodes) node.unlisted &= !without.contains(machine_named(node.name));
   return std::make_shared<const Setup>(std::move(setup));
 }
 

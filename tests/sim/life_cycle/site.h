@@ -49,6 +49,7 @@ class Site {
   std::set<NodeId> off;  // likewise
   // By machine: the machines of an earlier file, with which it starts until the nodes are next restarted.
   std::map<NodeId, std::vector<NodeId>> own_files;
+  std::set<NodeId> without;  // unlisted machines that commands name with --without
   // Tells the nodes of the present file, as `cluster up` does, and has them retire those.
   void introduce(std::vector<std::string> retired = {});
   // By the present command, for as long as that lasts.
