@@ -7,8 +7,6 @@ import numpy as np
 import pytest
 from harness import REPOSITORY
 
-pytestmark = pytest.mark.race
-
 AT, END = 4410, 4700
 LOCKSTEP = {"pace": "lockstep", "threads": 1}
 

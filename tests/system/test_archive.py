@@ -7,8 +7,6 @@ from cluster import Cluster
 from harness import wait_until
 from models import noisy_ring
 
-pytestmark = pytest.mark.race
-
 TICKS = 3 * 4096 + 500
 REPLICATED = ("--archive", "share", "--archive-replicated")
 ON_CLUSTER = ("--cluster", "cluster.toml")
@@ -33,6 +31,7 @@ def paced(myelin, model, *options):
     myelin("run", model, "--out", "run", "--ticks", TICKS, "--snapshot-at", 2048, *options)
 
 
+@pytest.mark.race
 @pytest.mark.parametrize("options", [REPLICATED, REPLICATED[:2]], ids=["replicated", "one_copy"])
 def test_every_command_finds_the_chunks_of_a_local_run(myelin, model, options):
     paced(myelin, model, *options)
@@ -60,6 +59,7 @@ def test_every_command_finds_the_chunks_of_a_local_run(myelin, model, options):
     assert list((myelin.folder / "share").iterdir()) == []
 
 
+@pytest.mark.race
 def test_an_empty_mount_point_is_neither_written_nor_taken_for_a_loss(myelin, model):
     paced(myelin, model, *REPLICATED)
     share = myelin.folder / "share"
@@ -76,6 +76,7 @@ def test_an_empty_mount_point_is_neither_written_nor_taken_for_a_loss(myelin, mo
     myelin("verify", "run")
 
 
+@pytest.mark.race
 @pytest.mark.parametrize("options", [REPLICATED, REPLICATED[:2]], ids=["replicated", "one_copy"])
 def test_resume_mends_a_damaged_archive(myelin, model, options):
     paced(myelin, model, *options)

@@ -23,7 +23,6 @@ def whole(myelin):
     return "whole"
 
 
-@pytest.mark.race
 def test_readers_recompute_what_is_dropped(myelin, whole):
     assert myelin.digest("run") == myelin.digest(whole)
     for table in ("spikes", "probes", "actuators"):
@@ -34,7 +33,6 @@ def test_readers_recompute_what_is_dropped(myelin, whole):
     assert status["kept_from"] == KEPT_FROM and status["short_of_copies"] == []
 
 
-@pytest.mark.race
 def test_a_gathered_a_resumed_and_a_forked_run_read_like_it(myelin, whole):
     def first_ticks(run, ticks=TICKS):
         return myelin("digest", run, "--to", ticks).stdout

@@ -9,8 +9,6 @@ from brian_reference import brian_run
 from harness import REPOSITORY
 from own_networks import network, own_spikes
 
-pytestmark = pytest.mark.race
-
 TICKS = 1200
 PAGE = (REPOSITORY / "docs/guide/own-rules.md").read_text()
 MORE = """
