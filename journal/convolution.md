@@ -28,9 +28,9 @@ Only the chosen one of each row was built.
 A run started in 0.4 to 1.5 s, with its costs not yet known.
 
 The first kernel worked out every spike's rows and edges anew for each map and sign. The second does that once for each row of sources, and cuts a band into whole rows and two partial ones.
+Runs across an edge were added one weight at a time, and now in masked vectors. In single runs on a busy machine, that took two layers of 256 maps of 8 × 8 from 22 to 10 ms a tick.
 
 ## What is left
 
 - At 30 million events a tick has 3.4 million vector adds, or about 3.4 ms at one for each ns. Each sign has its own sums, so half of each vector is zeros.
-- A run across the edge of a map or of a band is added one weight at a time. That is a fifth of the kernel's time here, and most of it for small maps.
 - The cells themselves take 1.6 ms of one thread, with or without input.

@@ -125,7 +125,6 @@ class Convolver {
     const std::int32_t first_column = taps_.across_from(0).column;
     std::uint32_t* const sums = sums_ + stack.first_target;
     const auto shift = hn::Set(kRun, shift_);
-    const hn::RebindToSigned<decltype(kRun)> whole;
     std::uint64_t events = 0;
     for (; next != end && *next < last_source; ++next) {
       const std::uint32_t place = *next - first_source;
@@ -147,14 +146,43 @@ class Convolver {
           bits |= sum;
         }
       }
-      if (!hn::AllFalse(whole, hn::BitCast(whole, bits) < hn::Zero(whole))) [[unlikely]]
+      if (has_carried(bits)) [[unlikely]]
         note_carries(stack, column);
     }
     events_ += events;
     return next;
   }
 
+  // For runs that lie across the patch's edge, as most do in a small map.
   HWY_NOINLINE void add_clipped(const Patch& patch, const Stack& stack, Taps::Across across) {
+    const std::int64_t columns = taps_.to.columns;
+    const std::int64_t start = stack.first_target + across.column;
+    if (!patch.is_wanted || start - (stack.runs - 1) * columns < wanted_.first ||
+        start + taps_.width > wanted_.last)
+      return add_one_by_one(patch, stack, across);
+    const auto zero = hn::Zero(kRun);
+    const auto shift = hn::Set(kRun, shift_);
+    auto bits = zero;
+    std::uint64_t events = 0;
+    for (std::uint32_t lane = 0; lane < taps_.width; lane += hn::MaxLanes(kRun)) {
+      const auto within =
+          hn::Iota(kRun, across.column + lane - patch.columns.first) < hn::Set(kRun, patch.columns.size());
+      for (std::uint32_t run = 0; run < stack.runs; ++run) {
+        const std::size_t index =
+            (stack.first_run + run * taps_.run_step() + across.phase) * taps_.width + lane;
+        const auto weights = hn::IfThenElseZero(within, hn::LoadU(kRun, &taps_.weights[index]));
+        std::uint32_t* const to = sums_ + (start - run * columns + lane);
+        const auto sum = hn::LoadU(kRun, to) + (weights << shift);
+        hn::StoreU(sum, kRun, to);
+        bits |= sum;
+        events += hn::CountTrue(kRun, weights != zero);
+      }
+    }
+    events_ += events;
+    if (has_carried(bits)) note_carries(stack, across.column);
+  }
+
+  HWY_NOINLINE void add_one_by_one(const Patch& patch, const Stack& stack, Taps::Across across) {
     for (std::uint32_t run = 0; run < stack.runs; ++run) {
       const std::int64_t first = stack.first_target - std::int64_t{run} * taps_.to.columns;
       taps_.for_each_in_run(stack.first_run + run * taps_.run_step(), across, patch.columns,
@@ -165,6 +193,11 @@ class Convolver {
                               note_carry(first + column);
                             });
     }
+  }
+
+  static HWY_INLINE bool has_carried(hn::Vec<decltype(kRun)> sums) {
+    const hn::RebindToSigned<decltype(kRun)> whole;
+    return !hn::AllFalse(whole, hn::BitCast(whole, sums) < hn::Zero(whole));
   }
 
   HWY_NOINLINE void note_carries(const Stack& stack, std::int64_t column) {
