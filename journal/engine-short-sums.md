@@ -96,7 +96,8 @@ A burst has no floor of its own. In its profile 91% of a tick is the same work f
 
 1. Measure on Zen 4 and 5, which most real machines are. Zen 4's profile stalls at the two chains of vector instructions. The branch `kernel-four-stages` spreads them among the adds, with the same bits. It was 3% slower on Ice Lake.
 2. Find why seven threads gain nothing. At 0.49 ms they are only twice as fast as one on that machine, so it is not the events that bound them.
-3. Count constant weights in short sums, which would give the same bits under every numerics.
+
+The first has since been [measured](kernels-on-zen-4.md), as have constant weights in short sums, which lost.
 
 ## Wrong guesses
 

@@ -90,6 +90,21 @@ On seven threads of a Zen 4 machine, alone, `mammal`'s largest association area 
 Of the zone's computing a quarter is its cells, whose 40 MB of state pass through in every tick, and a third its lognormal synapses. Its threads are idle for a fifth of the time.
 On a free Zen 5 a lognormal event is decoded and added in 0.39 ns, into sums that are in the second-level cache, where the bare add takes 0.33 to 0.5. So that kernel was left as it is.
 
+## Against 0.3.0
+
+`engine_bench` on one thread of a Zen 3 with AVX2, three times in turn, in seconds for a simulated second. Its siblings came and went, which moved whole runs by half, mostly against 0.3.0.
+So the two programs also took turns of 10 to 20 ticks on one core, three times, and that ratio is the one to trust. **All three goals are missed.**
+
+| | 0.3.0 | now | ratio | in short turns | goal |
+|---|---|---|---|---|---|
+| `region` | 1.49 (1.39 to 1.50) | 1.01 (0.94 to 1.34) | 0.68 | 0.87 (0.85 to 0.88) | 0.65 |
+| its burst | 30.2 (29.9 to 31.5) | 16.5 (15.1 to 23.1) | 0.55 | 0.75 (0.70 to 0.83) | 0.65 |
+| `region --plastic` | 4.37 (4.37 to 4.74) | 4.08 (3.73 to 4.62) | 0.93 | 0.97 (0.95 to 1.03) | 0.7 |
+| `mammal`'s largest association area | 3.85 (2.98 to 4.03) | 2.97 (2.55 to 3.60) | 0.77 | 0.93 (0.93 to 0.94) | |
+| the largest cerebellar zone | 3.97 (3.94 to 4.14) | 4.03 (3.18 to 4.49) | 1.02 | 0.95 (0.94 to 0.96) | |
+
+The last two gained from cells that add their own sums and from the cheaper drive, and from nothing on this page.
+
 ## Wrong guesses
 
 - That two siblings' sums of 25 KB push each other out of Zen 4's first-level cache of 32 KB, and that this is the bound. Sums of 4 KB gain 4%.
