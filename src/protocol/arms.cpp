@@ -17,9 +17,8 @@ std::span<const std::string_view> levers() {
       "anchors",       // copies on two machines with poor records get a better one
       "seats_stay",    // the input log takes no notice of lost time
       // The tick path's.
-      "relays",    // long links go through relays if the plan says that they do not, and the other way round
-      "sides",     // likewise, a node hears only its own side
-      "no_turns",  // both copies of a module send each link at the same ticks
+      "relays",  // long links go through relays if the plan says that they do not, and the other way round
+      "sides",   // likewise, a node hears only its own side
   });
   return kLevers;
 }

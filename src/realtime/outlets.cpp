@@ -82,12 +82,11 @@ Tick Outlets::goal_of(const Pipeline& pipeline) const {
 
 void Outlets::note_twin(ModuleId module, bool keeps_up) {
   const Placement& placement = *view_.placement;
+  const bool is_first =
+      placement.computer(module, 0) == context_.self || placement.bound_for(module, 0) == context_.self;
   std::optional<std::uint8_t> turn;
-  if (keeps_up && std::ranges::count_if(placement.holders[module], &Holder::computes) > 1 &&
-      !context_.run->options.arms.pulls("no_turns", view_.saved))
-    turn = placement.computer(module, 0) == context_.self || placement.bound_for(module, 0) == context_.self
-               ? 0
-               : 1;
+  if (keeps_up && std::ranges::count_if(placement.holders[module], &Holder::computes) > 1)
+    turn = is_first ? 0 : 1;
   if (context_.turns[module].load() == turn) return;
   context_.turns[module] = turn;
   moved();

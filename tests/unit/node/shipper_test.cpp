@@ -102,6 +102,33 @@ TEST_F(ShipperTest, ALargeCheckpointGoesInSmallPiecesAndCountsOnlyIfAllCome) {
   }
 }
 
+TEST_F(ShipperTest, ACheckpointTricklesToAKeeperOnlyWhileTwoOthersCompute) {
+  Tail tail = Tail::at_first_tick(0, 0);
+  tail.extend(testing::block_at(0));
+  Checkpoint checkpoint = *testing::checkpoint_at(kBlockTicks);
+  for (int byte = 0; byte < 3'000'000; ++byte) checkpoint.state.push_back(byte % 251);
+  tail.add(std::make_shared<Checkpoint>(checkpoint));
+  context.progress = {.phase = Phase::kRunning, .clock = 1};
+  context.clock.observe({1, 0}, context.now, context.now);
+  context.placement.holders[0] = {{0, true}, {1, false}, {2, true}};
+  stuck.emplace();
+  Shipper shipper(context);
+  const auto fetch = [&](Tick from) {
+    shipper.receive(1, {.module = 0, .from = from});
+    run_for(20 * kMillisecond, [&] { shipper.poll(tail, 0); });
+  };
+  fetch(0);
+  const std::size_t trickled = (*stuck)[Channel::kTrickle];
+  EXPECT_GT(trickled, 100'000);
+  EXPECT_LT((*stuck)[Channel::kBulk], 10'000);
+
+  tail.extend(testing::block_at(kBlockTicks));
+  context.placement.holders[0][1].computes = true;
+  fetch(kBlockTicks);
+  EXPECT_EQ((*stuck)[Channel::kTrickle], trickled);
+  EXPECT_GT((*stuck)[Channel::kBulk], 100'000);
+}
+
 TEST_F(ShipperTest, ALargeCheckpointArrivesThoughTwoHoldersSendIt) {
   Tail tail = Tail::at_first_tick(0, 0);
   tail.extend(testing::block_at(0));

@@ -48,7 +48,9 @@ TEST(LinkSpikes, TakeOnlyTheBitsThatTheirRangeNeeds) {
   for (const double chance : {0.004, 0.2, 1.0}) {
     for (const NeuronId first : {0U, 130'000U, kWidth - 2000}) {
       Rows rows = random_spikes(32, 2000, chance);
-      for (NeuronId& neuron : rows | std::views::join) neuron += first;
+      for (auto& row : rows) {
+        for (NeuronId& neuron : row) neuron += first;
+      }
       const Raster spikes = raster_of(7, rows);
       const Bytes bytes = encode_link_spikes(spikes, kWidth);
       EXPECT_EQ(decoded(bytes, 32, kWidth), rows);
