@@ -83,7 +83,8 @@ The planner still counts the messages and waits of batches without turns, which 
 | That keeper's checkpoints trickle | 8 MB/s for 0.3 s, and not 25 for 0.1 s. Not timed |
 | A link's spikes are coded within the range that they lie in | for 2,000 senders among 200,000 neurons, 10 bits a spike and not 16.6; in the burst 4.3 and not 11, where frames take several packets |
 
-These are counts, and none was timed on separate machines by itself.
+These are counts, and none was timed on separate machines by itself. In one local run, both holders of a region of 30,000 neurons were destroyed when its reserve's state was about 11,000 ticks old. One thread
+took 1.4 s to recompute those, the run was 2.2 s late at worst, and its record equalled that of a run without faults.
 
 A Rice code would take 4.5% off the record, whose digests hang on today's code. A third disk without the record would not hold what a saved tick promises.
 
