@@ -31,7 +31,7 @@ which gets three spikes a round, had 75 tiles that were four fifths empty. A ban
 | Subrows are listed across the ring's end, and a generator prepares only what it will use | drawing from 1.24 of the adds' time to 1.04 in a narrow band of two populations; 0.65 to 0.61 in a wide band |
 | Queued spikes without a synapse are dropped before anything is drawn | nothing that a profile shows |
 | The state is fetched 384 bytes ahead, not a page | multi-area 0.98. A sparse module on Zen 5 lost 3 to 5%, so it is so only in a round's later steps, which was not timed alone |
-| Cells add sums of 32 bits at 1 ms too, with the same bits | with the row below, on one Zen 5 core: cerebellar zone 0.89 of 12b0619e's time, striatum 0.89, 1.5 million cells 0.86 |
+| Cells add sums of 32 bits at 1 ms too, with the same bits | on one Zen 5 core, with all else since 12b0619e: cerebellar zone 0.89 of 12b0619e's time, striatum 0.89, 1.5 million cells 0.86 |
 | Poisson sources share a test among four vectors, and stimuli without a window need no search | not timed alone |
 | Own cells' commonest runs of instructions are joined, with the same bits, and doubles are fetched a tile ahead | `GLIF` 0.82 with AVX2 and 0.88 with AVX-512; `E-GLIF` 0.96 |
 
@@ -65,7 +65,7 @@ two steps of the cells in one loop, whose four arrays of sums would leave the se
 A band of two populations costs 1.26 times one of a single population, and three threads in four share a core. Bands that end where populations do would gain perhaps a fifth. Every table and checkpoint assumes equal bands, so that was not built.
 
 **The multi-area model** reacts to no prefetch, only to fewer bytes and instructions. In a profile with AVX2, adding takes 26% of the work, cells and noise 23%, drawing 16%, and looking up, queuing and tiling 32%.
-Half of that last share is misses in tables that no cache can hold.
+Most of that last share is cache misses, in tables and buckets that no cache can hold.
 
 ## Wrong guesses
 
