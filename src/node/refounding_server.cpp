@@ -41,12 +41,6 @@ std::shared_ptr<const Setup> take_lent_setup(Files& files, RunId run, ByteView s
   return descends ? setup : nullptr;
 }
 
-// A halted run stays current on its members. The log of any other may only have missed the end.
-bool may_be_current(Files& files, RunId run) {
-  const Reading current([&] { return read_current_run(files); });
-  return current.unknown() || (current.present() != nullptr && *current.present() == run);
-}
-
 Digest digest_of_request(RunId run, const Message& request) { return hash(encode_envelope({run, request})); }
 
 }  // namespace
@@ -165,11 +159,11 @@ void RefoundingServer::tell_holdings(RunId run, msg::HoldingsRequest request) {
         msg::Holdings holdings =
             read_holdings(files, run, lent.empty() ? spare : take_lent_setup(files, run, lent));
         Parcel log(holdings.log);
-        return std::tuple(std::move(holdings), std::move(log), may_be_current(files, run));
+        return std::pair(std::move(holdings), std::move(log));
       },
-      [this, run, left = request.leave](std::tuple<msg::Holdings, Parcel, bool> found,
+      [this, run, left = request.leave](std::pair<msg::Holdings, Parcel> found,
                                         const std::string& /*error*/) {
-        auto& [holdings, log, is_current] = found;
+        auto& [holdings, log] = found;
         holdings.large_log = log.name();
         own_log_ = std::move(log);
         logs_kept_until_ = host_.now() + msg::kLongestLeave;
@@ -177,11 +171,10 @@ void RefoundingServer::tell_holdings(RunId run, msg::HoldingsRequest request) {
         if (left) changed_();
         holdings.left = left;
         holdings.threads = threads_;
-        if (peers_ != nullptr) holdings.cluster = peers_->in_service();
-        // The node may have left the run before it had read the log.
-        if (peers_ != nullptr && is_current)
-          std::ranges::copy(peers_->missed_members(holdings.replica, holdings.roster.nodes),
-                            std::back_inserter(holdings.cluster));
+        if (peers_ != nullptr) {
+          holdings.cluster = peers_->in_service();
+          holdings.missed = peers_->missed_members(holdings.replica, holdings.roster.nodes);
+        }
         holdings.draining = draining_;
         holdings.memory = host_.memory_limit();
         reply(run, std::move(holdings));

@@ -61,8 +61,9 @@ struct Holdings {
   std::int64_t memory = 0;            // as in a report
   bool draining = false;              // or drained: it takes part in a founding, and gets no work from it
   std::vector<NodeSpec> cluster;      // as in a status
+  std::vector<NodeSpec> missed{};     // members of its unfinished log that it neither knows nor has retired
   MYELIN_FIELDS(left, running, threads, roster, known, log, states, replica, large_log, furthest, memory,
-                cluster, draining)
+                cluster, draining, missed)
 };
 
 // To a node that has left the run. Answered by Opened.

@@ -32,6 +32,14 @@ std::vector<Replica> replicas_of(const Setup& setup, const AllHoldings& holdings
   return replicas;
 }
 
+// Whether the log is later than `earlier`, and has ended or gone on without that member.
+bool does_without(const ReplicaState& log, const ReplicaState& earlier, const std::string& member) {
+  return log.has_log() &&
+         std::pair(log.generation, log.position) > std::pair(earlier.generation, earlier.position) &&
+         (log.over_at_end || std::ranges::count(log.members, member) == 0 ||
+          std::ranges::count(log.written_off, member) > 0);
+}
+
 bool has_no_computer(const entry::Move& move) {
   return std::ranges::none_of(move.holders, &Holder::computes);
 }
@@ -580,10 +588,16 @@ std::vector<NodeSpec> overlooked_nodes(const Setup& setup, const AllHoldings& ho
   for (const NodeSpec& node : setup.nodes)
     node.unlisted ? void(left_out.insert(node.name)) : void(left_out.erase(node.name));
   std::vector<NodeSpec> overlooked;
+  const auto is_left_out = [&](const NodeSpec& node) { return left_out.erase(node.name) > 0; };
   for (const auto& found : holdings) {
     if (!found) continue;
-    std::ranges::copy_if(found->cluster, std::back_inserter(overlooked),
-                         [&](const NodeSpec& node) { return left_out.erase(node.name) > 0; });
+    std::ranges::copy_if(found->cluster, std::back_inserter(overlooked), is_left_out);
+    for (const NodeSpec& member : found->missed) {
+      const auto releases_it = [&](const std::optional<msg::Holdings>& other) {
+        return other && does_without(other->replica, found->replica, member.name);
+      };
+      if (std::ranges::none_of(holdings, releases_it) && is_left_out(member)) overlooked.push_back(member);
+    }
   }
   return overlooked;
 }
