@@ -125,7 +125,27 @@ No test of 12b0619e has the mark `race`. Eight of its names are gone: five in `r
 
 A model that wrote none of them read the changed tests up to 73da02f0, and found four weaker. Three are mended: the spare's lag in `rebalancer_test.cpp`, the original's digest in `test_lost_archives.py`, and the command's own recomputing beside a reserve. These are left:
 
-- The simulation's `settle_added_members` gives `--without` for any retired machine that was added, though the product may wait only for the last added. It should skip one that a listed machine came with or after, and check what `stop` kept.
 - The new test of relays pauses a tenth of the nodes, where it first cut their power. That hides a stall of saving of about 3 s on over 64 nodes, which is in the known issues.
-- The lost pair's mode waits 10 s for reserves, where it first waited 5. A run that catches up names none for that long.
 - `Audit::check_pruned` fails seed 20100039 wrongly: a guest that is released after the last save keeps its tail. It should count a former holder only if that held the module within the longest reach of the last save. It is unchanged so far.
+
+## A check from 55f4a297 to 3db8ecda
+
+A model that wrote none of these changes read them.
+
+| test | as strict? |
+|---|---|
+| `test_lost_holders.py` | Yes together, but less so in `make test`. The nodes now recompute what the command did, and a second variant keeps the command's path. That one has the mark `race` |
+| `test_lost_archives.py` | Stricter: the original must verify and keep its digest |
+| `test_keep.py` | Yes. For a while it allowed a dropped chunk to come back. The repair was mended, and the exact set of chunks is back |
+| `rebalancer_test.cpp` | Yes. Against 55f4a297 it has only additions |
+| `test_edited_forks.py` | Yes: another exact value, with the same tolerance. A scale that is under way at the fork now acts |
+
+The same model then changed these, so they need another's check:
+
+| test | change |
+|---|---|
+| The simulation's `settle_added_members`, now `settle_missed_member` | It gives `--without` only for the one lost machine, and only if a disk shows a halted log with that member. The `stop` must succeed, and keep all that clients had. So must that of `settle_retirements`, if it succeeds |
+| `--mode lost-pair` | It waits 5 s for reserves again. Seeds 0 to 39 pass |
+| `--many-runs`, and four tests in `regressions/input_log` | Their operator names a halted run's lost member with `--without`, since [no file gives it up](old-disks-and-old-files.md#no-file-gives-a-member-up). Two of the four also assert the refusal before that |
+| `ABackupThatWasResumedReplacesNoOtherLog` | It is `ResumedBackups.ReplaceNoOtherLog`, with the same steps |
+| `slow_verdict_keeps_two_zones_apart_beside_a_cut_link` | Its set-up pauses a node for 120 ms and not 300: see [the gate](the-gate.md#the-slow-verdict-that-never-came). Its cut and its verdict are the same |

@@ -68,7 +68,7 @@ The sources of 0.3.0 were not tried, since the simulation no longer builds on th
 | Commands do without nodes that their file lacks | 3 | `stop` drops saved ticks, an entry changes, or the run cannot be read |
 | `delete` needs no known end | at least 1 | it erases a run that has not ended |
 
-Without the 3 s below, no seed had failed when that run was cut short, and `ReadErrorsThatPassCostTwoMembersNoLog` passed. So that mend may have no test.
+Without the 3 s below, no seed had failed when that run was cut short, and `ReadErrorsThatPassCostTwoMembersNoLog` passed. `ALeaderThatIsAboutToResignHasNoLogSetAside` now fails without them.
 
 **It found a loss at once,** in 2 of 118 seeds. Two followers restarted while none of their files could be read. The leader had not yet resigned, so each took its word that two other disks had the log, set its own aside, and wrote an empty one.
 A node now does that only on a word that comes 3 s after it left the log, by when a leader without a second voter has resigned. Bringing the file back was not enough, since the empty log had taken its place.
@@ -130,8 +130,17 @@ Left: beside a member that is given up there are only two logs, and nothing tell
 The order of arrivals is gone, and the rule is as it should have been: a member of a run without a leader is awaited until `--without` or a recorded retirement. That was not done before since tests of 0.3.0 replace such a member by editing the file.
 Four of them, and 6 of the gate's 226 seeds of commands, now take the step that the changelog names. Two further holes closed with it: a node forgot whom it missed once a command had taken it out of the run, and it missed nobody until it had read its log.
 
+The mend of the second first went too far. Any node with an unfinished log then had its missing member awaited, also a spare with an empty one, and that held up the resume of a run that had ended. The simulation of many runs showed it.
+Going by the node's current run was not enough, since a node that has moved keeps that. So the founding decides: a later log that has ended, or has gone on without that member, releases it.
+
+With each fix taken out, its test in `life_cycle_test.cpp` fails, for all three seeds. The one with 100 resumes fails for two.
+
+## The main job
+
+`test_a_labs_life.py` runs `lab` with 1,000 neurons a region and the rover, on six shared nodes in three zones. It replaces all six by drains and wipes, cuts the power, and gives `resume` and `stop` from the first copy of the folder.
+With the first cluster file both refuse, since none of its machines is left. With one from halfway they succeed. In one run, all 24,959 ticks that followers had got and all 2,171 receipts were in the record, and its replay had the same digest.
+
 ## Next
 
 1. Sweep on from seed 51,000,861.
-2. Give the 3 s before a log is set aside a test that fails without them.
-3. A short input log (`core/short_input_log_*`) and a start that is cut off (`views/cut_off_command_*`) are still tested only by scripts that race.
+2. A short input log (`core/short_input_log_*`) and a start that is cut off (`views/cut_off_command_*`) are still tested only by scripts that race.

@@ -113,4 +113,18 @@ one looked for a save by its bytes and found a timing of the same value, and one
 ## A second run of `make test-races`
 
 At 38edbadf, beside the gate at a load of up to 96: 287 passed, 10 failed as expected, 5 passed unexpectedly, and `run_ends_well_without_a_modules_record` missed its trigger. Two could not be set up.
-`paused_leader_holds_readers_for_over_a_second` found the machine too busy. `slow_verdict_keeps_two_zones_apart_beside_a_cut_link` got no verdict for its slow node, as in the first run, so the cause that was guessed then is in doubt. It is not traced yet.
+`paused_leader_holds_readers_for_over_a_second` found the machine too busy. `slow_verdict_keeps_two_zones_apart_beside_a_cut_link` got no verdict for its slow node, as in the first run, so the cause that was guessed then is in doubt.
+
+## The slow verdict that never came
+
+Printing the evidence of each report showed two causes.
+
+- **The system lost verdicts.** The charge reached its limit again and again. But a node that wakes sends several reports at once, and the second took 1 to 3 ms off before the next review. The last charge may now go past the limit.
+- **The script's trigger was a race.** With two zones, seals wait for the paused member. Its pauses of 300 ms outlasted the sensor's 190 ms of slack, so its twins were as late, unless they caught up before it reported. In three runs it was the slower in 0 to 3 of 125 reports. It is rightly not blamed then, so the pauses are now 120 ms. The case then held in 3 of 3 runs.
+
+## The unexpected passes
+
+One run of the open cases had four. Only `member_on_a_slow_link_never_catches_up` has a fix, which its log shows at work, so it is closed.
+`stopped_run_keeps_the_nodes_threads` failed in the next run, `woken_node_refuses_runs…` has no fix, and `slow_third_member_holds_a_stop_up` is still slow.
+
+`test_edited_forks.py`, `test_own_rules.py`, `test_keep.py` and the cluster's tests in `test_archive.py` passed 50 of 50 at loads of 40 to 90, and are admitted.
