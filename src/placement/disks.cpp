@@ -12,6 +12,8 @@ constexpr double kSaveBytes = 260;  // with its `Publish`, and without the diges
 constexpr double kSealBytes = 42;
 // A segment stays until the chunk after its own is written.
 constexpr double kTailsInAModuleLog = 1.5;
+// A block's counts and times, which are most of a small module's log. Its segments span four chunks.
+constexpr double kLeastLogBytes = 60.0 * 4 * kChunkTicks;
 
 double input_log_growth(const Model& model) {
   double bytes = (kSaveBytes + static_cast<double>(sizeof(Digest)) * model.part_count()) / kBlockTicks;
@@ -50,7 +52,7 @@ std::vector<DiskUse> planned_disk_uses(const Model& model, const Costs& costs, c
     const double growth = record_growth(model, wiring, costs, part) * share_on_nodes(archive_copies);
     for (const NodeId home : plan.homes[part]) {
       uses[home].growth += growth;
-      logs_on_host[nodes[home].host] += kTailsInAModuleLog * costs.modules[part].tail_bytes;
+      logs_on_host[nodes[home].host] += kTailsInAModuleLog * costs.modules[part].tail_bytes + kLeastLogBytes;
     }
   }
   for (const NodeId member : plan.members) uses[member].growth += input_log_growth(model);
