@@ -58,7 +58,9 @@ def longest_pause(reader: Process, strike: threading.Timer) -> float | None:
     return max(later - earlier for earlier, later in pairwise(list(arrivals)) if later > struck)
 
 
-def draw(myelin: Program, nodes: int, age: int, seed: int, folder: Path, stack: ExitStack) -> str:
+def draw(
+    myelin: Program, nodes: int, age: int, seed: int, verify: bool, folder: Path, stack: ExitStack
+) -> str:
     errors = stack.enter_context((folder / "stderr.txt").open("a"))
     cluster = LocalCluster(myelin, folder, stack, errors)
     cluster.start(nodes, 1, None)
@@ -101,6 +103,8 @@ def draw(myelin: Program, nodes: int, age: int, seed: int, folder: Path, stack: 
     facts += f", {len(blamed)} others taken for failed"
     if pause is None:
         return f"{facts}; saves nothing for {2 * WATCH_S} s"
+    if not verify:
+        return f"{facts}; pause {pause:.1f} s"
     for index in victims:
         cluster.destroy(index)
     while "good copy" in (check := ask("verify", run)).stdout + check.stderr:
@@ -117,6 +121,7 @@ def main() -> None:
     parser.add_argument("--age", type=count, default=10_000, help="the saved ticks before the loss")
     parser.add_argument("--seeds", type=count, nargs="+", default=[1, 2, 3], help="one for each draw")
     parser.add_argument("--slower", type=count, default=1, help="the clock's divisor")
+    parser.add_argument("--verify", action="store_true", help="also wait until the record is whole again")
     add_program_option(parser)
     options = parser.parse_args()
     if options.nodes < 10 or options.nodes % 2:
@@ -127,7 +132,10 @@ def main() -> None:
     for seed in options.seeds:
         with tempfile.TemporaryDirectory(prefix="myelin-benchmark-") as scratch, ExitStack() as stack:
             os.environ["XDG_CACHE_HOME"] = scratch
-            print(draw(options.myelin, options.nodes, options.age, seed, Path(scratch), stack), flush=True)
+            print(
+                draw(options.myelin, options.nodes, options.age, seed, options.verify, Path(scratch), stack),
+                flush=True,
+            )
 
 
 if __name__ == "__main__":

@@ -266,6 +266,7 @@ bool Copy::may_grow(const Tail& growing) const {
   constexpr std::size_t kMostUnpacedBytes = 16 << 20;
   const bool piles_up = !context_.run->options.paced && for_snapshots > kMostUnpacedBytes;
   if (piles_up && tail().end() >= context_.progress.saved + kUsualSavingLag) return false;
+  if (growing.end() >= log_.furthest_worth_writing()) return false;
   const bool is_short = memory_is_short_ || piles_up || for_snapshots > kMostTailBytes;
   // These need only this node's disk, so saving may wait for them.
   if (log_.is_backed_up() || (memory_is_short_ && disk_lags()) ||

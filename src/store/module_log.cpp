@@ -180,7 +180,24 @@ void ModuleLog::release_spill_files() {
     written_starts_ = -1;
 }
 
+bool ModuleLog::is_large() const {
+  constexpr std::size_t kLargeBytes = 16 << 20;
+  std::size_t bytes = 0;
+  for (const auto& [module, logged] : logged_) bytes += logged.tail.bytes();
+  return bytes > kLargeBytes;
+}
+
+void ModuleLog::find_furthest() {
+  furthest_ = kMaxTick;
+  if (context_.run->options.paced || !is_large()) return;
+  for (const auto& [module, logged] : logged_) {
+    if (!logged.in_reserve)
+      furthest_ = std::min(furthest_, std::max(logged.tail.end(), context_.progress.saved) + kChunkTicks / 2);
+  }
+}
+
 void ModuleLog::poll() {
+  find_furthest();
   release_spill_files();
   release_salvage();
   try_unread();
@@ -279,10 +296,7 @@ std::vector<SegmentNumber> ModuleLog::obsolete() const {
 
 void ModuleLog::write() {
   // A segment with a whole chunk outlives that chunk's pruning, and a start would then load it too.
-  constexpr std::size_t kLargeBytes = 16 << 20;
-  std::size_t bytes = 0;
-  for (const auto& [module, logged] : logged_) bytes += logged.tail.bytes();
-  const Tick from = round_down(context_.progress.saved, bytes > kLargeBytes ? kChunkTicks / 4 : kChunkTicks);
+  const Tick from = round_down(context_.progress.saved, is_large() ? kChunkTicks / 4 : kChunkTicks);
   const bool is_new = needs_new_segment_ || logged_.empty() || segments_.at(next_segment_ - 1).from != from;
   if (is_new) segments_[next_segment_++] = {.from = from};
   const SegmentNumber number = next_segment_ - 1;

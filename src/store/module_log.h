@@ -36,6 +36,9 @@ class ModuleLog {
   void keep_within(std::size_t bytes);
   // They have more, and so much has yet to be written that none should grow.
   bool is_backed_up() const { return backed_up_; }
+  // Without a pace to keep, no tail should grow past this. Its blocks would keep the segments that they are
+  // in, with all that the other modules wrote meanwhile.
+  Tick furthest_worth_writing() const { return furthest_; }
 
   // Writes every tail to a new segment, after which the old ones go.
   void rewrite();
@@ -84,6 +87,8 @@ class ModuleLog {
   void release_salvage();
   void release_spill_files();
   void try_unread();
+  bool is_large() const;
+  void find_furthest();
   Tick starts() const;
   bool is_spare(ModuleId module) const;
   void write_spare_tails();
@@ -104,6 +109,7 @@ class ModuleLog {
   std::vector<std::shared_ptr<const SpillFile>> spill_files_;
   bool lost_spilled_ = false;
   bool backed_up_ = false;
+  Tick furthest_ = kMaxTick;
   std::vector<std::string> unread_;
   bool readable_again_ = false;
   Nanos try_unread_at_ = 0;

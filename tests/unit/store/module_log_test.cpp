@@ -46,6 +46,24 @@ TEST_F(ModuleLogTest, ATickCountsOnlyOnceItWouldSurviveAPowerLoss) {
   EXPECT_EQ(after_power_loss().tails.at(0).end(), 64);
 }
 
+TEST_F(ModuleLogTest, ALargeOneOfAnUnpacedRunLetsNoTailRunFarAheadOfItsSlowest) {
+  myelin::Setup setup = *context.run;
+  setup.options.paced = false;
+  context.add_nodes(std::make_shared<const Blueprint>(std::move(setup)));
+  grow_to(64);
+  log->poll();
+  EXPECT_EQ(log->furthest_worth_writing(), kMaxTick);
+  Block large = *testing::block_at(64);
+  large.record.resize(17 << 20);
+  log->tail(0).extend(std::make_shared<Block>(std::move(large)));
+  log->poll();
+  EXPECT_EQ(log->furthest_worth_writing(), 96 + kChunkTicks / 2);
+  // One that is catching up holds nothing back.
+  hear_of_saved(kChunkTicks);
+  log->poll();
+  EXPECT_EQ(log->furthest_worth_writing(), 3 * kChunkTicks / 2);
+}
+
 TEST_F(ModuleLogTest, ATailThatWasGivenUpForAnEarlierOneDoesNotComeBack) {
   log->put(0, Tail(2 * kChunkTicks, testing::checkpoint_at(2 * kChunkTicks)));
   grow_to(2 * kChunkTicks + 64);
