@@ -149,3 +149,5 @@ The same model then changed these, so they need another's check:
 | `--many-runs`, and four tests in `regressions/input_log` | Their operator names a halted run's lost member with `--without`, since [no file gives it up](old-disks-and-old-files.md#no-file-gives-a-member-up). Two of the four also assert the refusal before that |
 | `ABackupThatWasResumedReplacesNoOtherLog` | It is `ResumedBackups.ReplaceNoOtherLog`, with the same steps |
 | `slow_verdict_keeps_two_zones_apart_beside_a_cut_link` | Its set-up pauses a node for 120 ms and not 300: see [the gate](the-gate.md#the-slow-verdict-that-never-came). Its cut and its verdict are the same |
+
+The second and the last have since been mended as proposed: the tenth loses its power again, beside the test that pauses it.

@@ -66,3 +66,19 @@ With `--link-delay 1` it was 24.7, at most 30.3, and 217 of 640 ticks were late.
 1. Run a dense brain on separate machines, with `--arms sides` and `--arms relays`. With one supplier, a hop waits for the slowest of 50 packets, and no simulated network has the real ones' tail. The thresholds of 12 and 14 messages are guesses from `lab` and `tight`.
 2. Where delays grow with distance, two short links do not reach far. Lines of a longer period, with a third hop, would.
 3. The trial of 360,000 links takes most of a first start. It simulates the whole wiring, where a sample would do.
+
+## At 400 and 1,000 regions
+
+One run each of `dense_links.py`:
+
+| | |
+|---|---|
+| `120 119 --link-delay 1` | 17.6 messages, at most 22.1, and no late tick |
+| `400 144 --link-delay 1 --slower 24`, on 32 idle cores | 51.0 messages, at most 75.3. 338 of 480 ticks were late, with 20 cores busy on average. So being on time is not shown |
+| `1000 360 --nodes 64 --slower 1`, likewise | the first tick after 20.4 s, with 31 copies on each node and two nodes to a core |
+| a node of five that seemed to have no module of those 1,000 | grew by 112 MB |
+
+`check` of the 1,000 took 22.3 s: 9 for the miniature, 5.5 for timing every module and 5.5 for the plan. A miniature now has a sample of 65,536 projections, drawn by their strength, which took it to 2.5 s.
+Projections count in the work of building, so only four of a kind are timed, in 1 s. That makes 12.3 s, and the predicted cores went from 1,006 to 1,026. Both goals for 1,000 regions are still missed.
+
+With real regions, random delays from 2 ms make cycles of short links that no placement keeps whole. For 400 regions on 200 machines and a round trip of 3.5 ms, `check` predicts real time only from a least delay of 8 to 10 ms.

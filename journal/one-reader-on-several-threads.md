@@ -17,3 +17,5 @@ so a reader now asks them first, and everyone after 200 ms or at the first answe
 | from a local run's disks | 154 (146 to 160) | 353 (352 to 363) |
 
 That is just over a mouse, with 60 modules and not 400. The changes were not timed one by one, and Python was not timed.
+
+With `--modules 400 --ticks 2048`, one run gave 453 from nodes and 148 from disks. Those ticks are all in module logs, and in no chunk, which may be why disks are slower there.

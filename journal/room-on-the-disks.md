@@ -74,3 +74,17 @@ so the archive notes the inode of each folder that has started or resumed the ru
   If that is the same, `resume` makes the run's folder again. Otherwise it takes the user's word, and a `resume` that was for the record's sake fails until then.
 - A local `resume` looked into the archive for another copy's chunks, and so was blind while that was away. It is now a founding, as on a cluster, and the look is gone. Both copies can go on.
 - A drained holder goes once both that stay have everything, while the second substitute was spared the past by the first and the other full disk. Nothing is spared while a holder drains.
+
+## Ten times the disks, with `lab`'s wiring
+
+`lab --neurons 2000` logs nine bytes for each that it records, since a block has about 60 bytes a tick of counts and times. It filled disks of 24 MB in 15 s, where the forecast had 113. The forecast now counts those bytes.
+
+So I gave it 10 targets a source and a drive of 7,000 Hz, which makes 3.1 million spikes a second. Unpaced, that still filled 112 MB, with either option, and never recovered. I take the cause to be the retinas: they wait for no module,
+may run 32,768 ticks ahead, and their blocks keep the segments of all others. In an unpaced run with over 16 MB of tails, none now goes more than 2,048 ticks past its node's slowest. A late paced run still can.
+
+| `small_disks.py`, one run each | disks, MB | times the disks | the fullest | the longest wait to be readable, s |
+|---|---|---|---|---|
+| `--archive-replicated`, 660,000 ticks | 80 | 10.3 | 96% | 8.2 |
+| `--keep 0.07`, 780,000 ticks | 96 | 10.1 | 68% | 10.9 |
+
+No node failed, and `verify` passed. The machine's load was 50 to 350, which probably made those waits; that was not traced.
