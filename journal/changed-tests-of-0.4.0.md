@@ -125,8 +125,8 @@ No test of 12b0619e has the mark `race`. Eight of its names are gone: five in `r
 
 A model that wrote none of them read the changed tests up to 73da02f0, and found four weaker. Three are mended: the spare's lag in `rebalancer_test.cpp`, the original's digest in `test_lost_archives.py`, and the command's own recomputing beside a reserve. These are left:
 
-- The new test of relays pauses a tenth of the nodes, where it first cut their power. That hides a stall of saving of about 3 s on over 64 nodes, which is in the known issues.
-- `Audit::check_pruned` fails seed 20100039 wrongly: a guest that is released after the last save keeps its tail. It should count a former holder only if that held the module within the longest reach of the last save. It is unchanged so far.
+- The new test of relays pauses a tenth of the nodes, where it first cut their power. That hides a stall of saving of about 3 s on over 64 nodes, which has [since been mended](a-tenth-at-once.md), and a test cuts their power again.
+- `Audit::check_pruned` fails seed 20100039 wrongly: a guest that is released after the last save keeps its tail. It should count a former holder only if that held the module within the longest reach of the last save. It now does.
 
 ## A check from 55f4a297 to 3db8ecda
 
@@ -149,5 +149,3 @@ The same model then changed these, so they need another's check:
 | `--many-runs`, and four tests in `regressions/input_log` | Their operator names a halted run's lost member with `--without`, since [no file gives it up](old-disks-and-old-files.md#no-file-gives-a-member-up). Two of the four also assert the refusal before that |
 | `ABackupThatWasResumedReplacesNoOtherLog` | It is `ResumedBackups.ReplaceNoOtherLog`, with the same steps |
 | `slow_verdict_keeps_two_zones_apart_beside_a_cut_link` | Its set-up pauses a node for 120 ms and not 300: see [the gate](the-gate.md#the-slow-verdict-that-never-came). Its cut and its verdict are the same |
-
-The second and the last have since been mended as proposed: the tenth loses its power again, beside the test that pauses it.

@@ -58,6 +58,8 @@ So that goal is not shown, and the script probably needs the slowed clock. A `la
 
 ## Next
 
+Quiet reserves have since got [a disk](a-tenth-at-once.md), and forks [share their chunks](forks-that-share.md).
+
 1. Measure those two. A fork should also take its parent's `--keep` by default.
 2. Forks that share their parent's chunks were not begun. A chunk's salt has the run's id, the fork reads and rewrites the whole input log twice, and its homes need not be the nodes that have the chunks.
 3. A paced run's reserve that is over 256 ticks behind, as after a burst, cannot go on. The refiller could give it the rest from the senders' record, and so also replace the command when all three are lost.
