@@ -20,9 +20,9 @@ std::vector<std::uint64_t> uses_along(KernelAxis axis, std::int64_t sources) {
   const auto targets_before = [&](std::int64_t edge) {
     return std::clamp<std::int64_t>((edge + axis.stride - 1) / axis.stride, 0, targets);
   };
-  std::vector<std::uint64_t> uses;
+  std::vector<std::uint64_t> uses(axis.size);
   for (std::int64_t entry = 0; entry < axis.size; ++entry)
-    uses.push_back(targets_before(sources + axis.padding - entry) - targets_before(axis.padding - entry));
+    uses[entry] = targets_before(sources + axis.padding - entry) - targets_before(axis.padding - entry);
   return uses;
 }
 
