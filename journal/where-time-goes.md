@@ -181,3 +181,4 @@ What is left to try is to cut fewer such loops, and to give those that must be c
 8. Which of the controller's levers gain, and do moving seats cost samples?
 9. What do a lost machine, a burst, learning and the uneven anatomies cost today?
 10. What does each cut of the traffic, and a plan with fewer cut loops, gain there?
+11. On 200 machines, does a dense brain of 400 regions keep pace, and how long does it stand when a tenth of them lose power?
