@@ -28,6 +28,7 @@ Only the chosen one of each row was built.
 A run started in 0.4 to 1.5 s, with its costs not yet known.
 
 The first kernel worked out every spike's rows and edges anew for each map and sign. The second does that once for each row of sources, and cuts a band into whole rows and two partial ones.
+In single runs on a busy Zen 5, that took one thread from 24.7 to 10.8 ms at 30 million events, and from 4.9 to 4.4 at 3 million. It has not been timed on an idle machine.
 Runs across an edge were added one weight at a time, and now in masked vectors. In single runs on a busy machine, that took two layers of 256 maps of 8 × 8 from 22 to 10 ms a tick.
 
 ## What is left
