@@ -59,6 +59,16 @@ The branch `tried-steps-variants` switches these between ticks of one run, so al
 On paper only: a whole area for a tick at a time, which needs rollbacks for the 0.3% of events that cross between areas within 1 ms; one array for both signs of input, which could not be split when a time constant is set;
 two steps of the cells in one loop, whose four arrays of sums would leave the second-level cache.
 
+## Models that are slower than in 12b0619e
+
+`benchmarks/engine/compare_builds.py --together --turns 1` on a busy Zen 5 with `avx2-vaes`. The median of 101 models was 0.99, before the last changes above. After those, these were still over 1.05:
+
+| | Time | Why |
+|---|---|---|
+| `GLIF`, `E-GLIF` | about 1.6 and 2.7 | double precision, which [mended wrong results](numerics-4.md) |
+| at fine steps: `Izhikevich`, EIF and NMDA cells, and others without a strong drive | 1.06 to 1.18 | their remainders, likewise |
+| modules of 90 and of 1,100 cells | 1.13 and 1.08 | about 0.15 µs more in a tick, spread over hedging and fused sums |
+
 ## What stands between
 
 **The microcircuit's meetings are hidden already.** More slack gains nothing, so the slowest band's thread never waits, and a design without a leader could not help either. A round takes as long as that band.
