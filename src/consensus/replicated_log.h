@@ -76,6 +76,7 @@ class ReplicatedLog {
   virtual std::uint64_t leadership() const = 0;
   virtual void propose(Bytes entry) = 0;  // only with leadership(); not empty
   // Followers are sent the outline in its place, and the entry only if they cannot fill that in.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): a real log keeps it
   virtual void propose_outlined(Bytes entry, Bytes /*outline*/) { propose(std::move(entry)); }
   // Only with leadership(), which it ends, or with held_back(). `in` is admitted once it has caught up. Does
   // nothing and returns false unless `out` is a member, `in` is not, and both members that stay are voting.
