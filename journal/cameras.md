@@ -25,9 +25,10 @@ Its hash is of the whole entry, and the consensus checks it, so a mistake in the
 
 ## What each step gained
 
-FIGURES
+[The manual](../docs/operations/performance.md#cameras) has the figures of all steps together. In turn with those runs, the code before finished none of the camera runs within the 14 s that each had with its replay. Its event runs ended before their receipts came.
+100 silent sensors took 1.02 to 1.24 cores before, against 0.81 to 0.88 for one: that gap has not clearly shrunk. The rover's path, by `sensor_path.py none --ticks 5000`, had 0, 3 and 222 late ticks before and 0, 0 and 11 after, with no sample refused.
 
-- **Samples stay packed.** This alone met the goal. On the busy machine, in one run each of 4,000 ticks, two cameras went from 9 elections and 3,847 late ticks to none and 48, and from 1,003 MB stored to 471. 30 million events a second had not finished, and now had one late tick.
+- **Samples stay packed.** This is most of the gain. On the busy machine, in one run each of 4,000 ticks, two cameras went from 9 elections and 3,847 late ticks to none and 48, and from 1,003 MB stored to 471. 30 million events a second had not finished, and now had one late tick.
   Unrolling the packing for each width took a frame from 1.9 ms to 0.5 ms, and unpacking from 0.44 ms to 0.26 ms.
 - **Outlines, mentions and one supplier** were not timed apart, and loopback hides what they are for. By count, a frame crosses the network 3 times from the client and at most twice to holders. Before, it also went twice as a witness, twice in the log, and up to 6 times to holders at 3.5 times the size.
 - **Checking and hashing stay on the member's own thread,** and a frame is unpacked there twice: as an offer, and for its fingerprint when the seal is applied. That is about 0.6 ms a frame. Moving it would have put a queue between an offer's arrival and its verdict.
