@@ -19,7 +19,7 @@ constexpr Nanos kGust = 250 * kMillisecond;
 class Climate {
  public:
   Climate(Random& random, const std::string& kind) : is_crowded_(kind == "crowded") {
-    if (kind == "unsettled") calm_for_ = random.one_of({400, 400, 60, 60, 20}) * kSecond;
+    if (kind == "unsettled" || kind == "long hops") calm_for_ = random.one_of({400, 400, 60, 60, 20}) * kSecond;
     // As measured on shared machines: many are a little bad, and often.
     if (is_crowded_) calm_for_ = random.one_of({400, 400, 10, 10, 5}) * kSecond;
   }
@@ -57,6 +57,22 @@ void blow(World& world, NodeId node, double stolen, double in_stalls) {
   }
 }
 
+// What a machine adds to a round trip. It shows only at work, and lasts for longer than a run of this test.
+class Congestion {
+ public:
+  explicit Congestion(Random& random) : aim_ms_(draw(random)) {}
+
+  Nanos next(Random& random) {
+    if (random.chance(static_cast<double>(kGust) / static_cast<double>(40 * kSecond))) aim_ms_ = draw(random);
+    return static_cast<Nanos>(aim_ms_ * (0.5 + random.unit()) * kMillisecond);
+  }
+
+ private:
+  static double draw(Random& random) { return random.one_of({0.0, 0.0, 0.0, 0.3, 0.6, 1.0, 2.0, 3.5}); }
+
+  double aim_ms_;
+};
+
 struct Spells {
   Tick late = 0;
   Tick longest = 0;
@@ -78,6 +94,7 @@ void Trial::ride_out_weather() {
   const std::string& kind = scenario_.name;
   // A real node's tick waits for any of its threads, and its frames for the thread of its network.
   const bool is_crowded = kind == "crowded";
+  const bool has_long_hops = kind == "long hops";
   Stopwatch stopwatch(cluster_);
   std::map<std::pair<ModuleId, NodeId>, Nanos> last_steps;
   std::int64_t copies_begun = 0;
@@ -100,6 +117,8 @@ void Trial::ride_out_weather() {
   for (NodeId node = 0; node < cluster_.nodes(); ++node)
     world()[node].speed.step = scenario_.speed.step * random.between(90, 110) / 100;
   const std::size_t pair = random.below(kPairsInWeather);
+  std::vector<Congestion> congestion;
+  while (has_long_hops && congestion.size() < cluster_.nodes()) congestion.emplace_back(random);
   for (Nanos time = 0; time < kWeatherLasts; time += kGust) {
     std::vector<double> stolen;
     for (Climate& host : hosts) {
@@ -114,6 +133,11 @@ void Trial::ride_out_weather() {
                                            : is_crowded        ? 4
                                                                : 2),
            is_crowded ? 1 : 0.25);
+    for (NodeId node = 0; node < congestion.size(); ++node) {
+      // On shared machines, each tenth that is stolen beyond the first adds a ms.
+      const auto of_stalls = static_cast<Nanos>(std::max(stolen[node % stolen.size()] - 0.1, 0.0) * 10 * kMillisecond);
+      world().network().wires.lag_into[node] = (congestion[node].next(random) + of_stalls) / (busy.contains(node) ? 1 : 4);
+    }
     busy.clear();
     spdlog::info("** {} ms late, stolen {:.2f}", cluster_.progress().lateness_us / 1000,
                  fmt::join(stolen, " "));
@@ -123,6 +147,7 @@ void Trial::ride_out_weather() {
   const Tick to = cluster_.progress().saved;
   const std::int64_t moves = copies_begun - at_first;
   world().network().wires.bulk_per_kilobyte = 0;
+  world().network().wires.lag_into.clear();
   stop_and_finish();
   cluster_.on_step = nullptr;
 
@@ -133,6 +158,7 @@ void Trial::ride_out_weather() {
   cluster_.tally().counts[title + ": copies moved"] += moves;
   cluster_.tally().times[title + ": longest spell"].push_back(spells.longest * kTickLength);
   cluster_.tally().times[title + ": worst lateness"].push_back(stopwatch.worst_lateness(from, to).first);
+  if (has_long_hops) { fmt::print("RESULT load {:.2f} late {} longest {} moves {}\n", cluster_.setup().plan.work[0], spells.late, spells.longest, moves); return; }
   // Where no machine is better than another, there is nothing to be gained.
   const bool is_even = kind == "calm" || kind == "all bad";
   require(moves <= (is_even ? 0 : is_crowded ? 3 * at_first : at_first), "{}: {} copies moved", title, moves);
