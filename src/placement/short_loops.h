@@ -36,24 +36,34 @@ class ShortLoops {
   std::vector<std::vector<std::uint32_t>> through_;
 };
 
-// From 0, for a loop inside one node, towards 1. It is a half where frames take all the time that computing
-// leaves them. Machines turn bad one by one, so the risks of a model's loops add up.
+// Of one turn round a loop.
+struct LoopTimes {
+  double on_wires_ms = 0;
+  double allowed_ms = 0;  // for that, beside computing and waiting for departures
+};
+
 // `end_ms` is what a node adds to a hop at either end.
-double risk_of(const ShortLoops::Loop& loop, const auto& node_of, const auto& end_ms) {
+LoopTimes times_of(const ShortLoops::Loop& loop, const auto& node_of, const auto& end_ms) {
   // A node's modules compute at once, so in a paced run a hop waits for most of a step, and for a waking.
   constexpr double kComputingMs = 0.8;
-  constexpr double kLeastSpareMs = 0.2;
-  auto spare_ms = static_cast<double>(loop.reach);
-  double on_wires_ms = 0;
+  LoopTimes times{.allowed_ms = static_cast<double>(loop.reach)};
   for (const auto& [source, target, wait_ms] : loop.hops) {
-    spare_ms -= kComputingMs;
+    times.allowed_ms -= kComputingMs;
     const NodeId from = node_of(source);
     const NodeId to = node_of(target);
     if (from == to) continue;
-    spare_ms -= wait_ms;
-    on_wires_ms += end_ms(from) + end_ms(to);
+    times.allowed_ms -= wait_ms;
+    times.on_wires_ms += end_ms(from) + end_ms(to);
   }
-  const double share = on_wires_ms / std::max(spare_ms, kLeastSpareMs);
+  return times;
+}
+
+// From 0, for a loop inside one node, towards 1. It is a half where frames take all the time that they are
+// allowed. Machines turn bad one by one, so the risks of a model's loops add up.
+double risk_of(const ShortLoops::Loop& loop, const auto& node_of, const auto& end_ms) {
+  constexpr double kLeastAllowedMs = 0.2;
+  const LoopTimes times = times_of(loop, node_of, end_ms);
+  const double share = times.on_wires_ms / std::max(times.allowed_ms, kLeastAllowedMs);
   const double odds = share * share * share * share;
   return odds / (1 + odds);
 }

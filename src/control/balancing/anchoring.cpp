@@ -1,5 +1,7 @@
 #include "control/balancing/anchoring.h"
 
+#include <utility>
+
 namespace myelin {
 namespace {
 
@@ -37,17 +39,29 @@ NodeId best_spare(const Mover& mover, NodeId from, double most_stalls) {
   return best;
 }
 
+bool is_needy(const Mover& mover, NodeId node) {
+  constexpr double kBearableInACutLoop = 0.3;
+  const double lost = std::min(record(mover, node), mover.now_on(node).stalls() / 2);
+  const Situation own{.lost = lost, .sensitivity = mover.sensitivity(node)};
+  if (own.sensitivity > 1 && own.felt_stalls() > kBearableInACutLoop) return true;
+  const Situation pair{.lost = std::min(lost, record_of_twins(mover, node))};
+  return mover.restraint.moves_under_way == 0 &&
+         (mover.pulls("anchors") || pair.stalls() > Situation::kBearableStalls);
+}
+
 }  // namespace
 
 void anchor_modules(Mover& mover) {
   // Of Restraint::Copy::moved, half a minute after a move.
   constexpr double kRested = 0.5;
-  if (mover.restraint.moves_under_way > 0 || mover.run.options.copies == 1) return;
+  Restraint& restraint = mover.restraint;
+  if (!mover.may_begin_a_move() || mover.run.options.copies == 1 ||
+      (restraint.vacated != kNoNode && restraint.moving[restraint.vacated]))
+    return;
+  restraint.vacated = kNoNode;
   std::vector<NodeId> needy = mover.busy_nodes();
-  std::erase_if(needy, [&](NodeId node) {
-    const double least =
-        std::min({record(mover, node), record_of_twins(mover, node), mover.now_on(node).stalls() / 2});
-    return !mover.pulls("anchors") && Situation{.lost = least}.stalls() <= Situation::kBearableStalls;
+  std::erase_if(needy, [&, heir = std::exchange(restraint.heir, kNoNode)](NodeId node) {
+    return restraint.moving[node] || (node != heir && !is_needy(mover, node));
   });
   if (needy.empty()) return;
   const NodeId weakest = std::ranges::max(needy, {}, [&](NodeId node) {
@@ -64,9 +78,9 @@ void anchor_modules(Mover& mover) {
   const NodeId spare = best_spare(mover, weakest, most_stalls);
   if (spare == kNoNode) return;
   if (gain_on(spare) > kLeastFallOfRisk)
-    return mover.move(mover.residents(weakest), spare, "both twins' machines have a poor record");
+    return mover.move(mover.residents(weakest), spare, mover.sensitivity(weakest) > 1 ? "a cut loop needs a machine with a better record" : "both twins' machines have a poor record");
   const auto gain_by_vacating = [&](NodeId node) {
-    if (mover.moved(mover.residents(node)) > kRested) return 0.0;
+    if (restraint.moving[node] || mover.moved(mover.residents(node)) > kRested) return 0.0;
     const double there = std::max(record(mover, spare), record(mover, weakest));
     return gain_on(node) - (there - record(mover, node)) * stake(mover, node);
   };
@@ -75,8 +89,11 @@ void anchor_modules(Mover& mover) {
   if (gain_by_vacating(donor) <= std::max(kLeastFallOfRisk, gain_on(donor) / 2) ||
       !mover.have_room(mover.residents(weakest), donor))
     return;
-  if (const NodeId to = best_spare(mover, donor, most_stalls); to != kNoNode)
-    mover.move(mover.residents(donor), to, "other copies need that machine more");
+  const NodeId to = best_spare(mover, donor, most_stalls);
+  if (to == kNoNode) return;
+  mover.move(mover.residents(donor), to, "other copies need that machine more");
+  restraint.vacated = donor;
+  restraint.heir = weakest;
 }
 
 }  // namespace myelin

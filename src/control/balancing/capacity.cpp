@@ -99,16 +99,17 @@ void CapacityGauge::see_module(const RunContext& context, const FailureDetector&
   // One that is still arriving says little of its machine.
   std::erase_if(copies, [&](const auto& copy) {
     const Placement& placement = context.placement;
-    return copy.second->follows ||
-           (copy.first != placement.computer(module, 0) && copy.first != placement.computer(module, 1));
+    return copy.first != placement.computer(module, 0) && copy.first != placement.computer(module, 1);
   });
   if (copies.size() != 2) return;
+  // One that gives way is behind on purpose. But its cost counts, since on a very slow machine all do so.
+  const bool gives_way = copies[0].second->follows || copies[1].second->follows;
   for (const std::size_t side : {0, 1}) {
     const auto [node, own] = copies[side];
     const auto [other, twin] = copies[1 - side];
     const Tick twin_lag = detector.lag(module, other).value_or(0);
     // A copy that is late because it waits for another machine takes no longer over its ticks.
-    sums[node].trails |=
+    sums[node].trails |= !gives_way &&
         detector.lag(module, node).value_or(0) > (twin_lag > 0 ? twin_lag + 2 * kBlockTicks : lead) &&
         detector.meter(node).service_ms() > kNotableContrast * detector.meter(other).service_ms();
     const auto [fewer, more] = std::minmax(own->tick_events, twin->tick_events);

@@ -5,13 +5,26 @@
 #include "control/repair/lodging.h"
 
 namespace myelin {
+namespace {
 
-Mover::Mover(const RunContext& leader, const FailureDetector& reports, Restraint& held_back,
+// A thread loses time only while it wants to run, a host takes more from a busy guest, and the machine's
+// network finds no free core. Shared machines that lost 3% at a third of a load lost 20% at two thirds.
+double lost_under(double load, double present_load, double present_lost) {
+  static const double kLostForMoreLoad = tune("MYELIN_SLOPE", 0.3);
+  constexpr double kMostTimes = 2;
+  if (load <= present_load) return present_lost;
+  return present_lost * std::min(load / present_load, kMostTimes) + kLostForMoreLoad * (load - present_load);
+}
+
+}  // namespace
+
+Mover::Mover(const RunContext& leader, const FailureDetector& reports, const ShortLoops& short_loops, Restraint& held_back,
              Rebalancing& change)
     : context(leader),
       run(*leader.run),
       detector(reports),
       gauge(reports.capacity()),
+      loops(short_loops),
       restraint(held_back),
       least(leader, reports, gauge.least_work()),
       most(leader, reports, gauge.most_work()),
@@ -35,11 +48,28 @@ double Mover::moved(const Copies& copies) const {
   return moved;
 }
 
-double Mover::weight(NodeId node) const {
-  constexpr double kOfACutLoop = 3;
-  const auto is_cut = [&](CopyId copy) { return least.is_in_a_cut_short_loop(copy.module, copy.slot); };
-  return std::ranges::any_of(residents_[node], is_cut) ? kOfACutLoop : 1;
+double Mover::sensitivity(NodeId node, const Copies& further) const {
+  // What the tightest loop has to spare, for a sensitivity of 2, 1 and a half.
+  constexpr double kLittleMs = 1.5;
+  constexpr double kUsualMs = 3;
+  constexpr double kPlentyMs = 6;
+  const auto end_ms = [&](NodeId /*end*/) { return gauge.usual_round_trip_ms() / 4; };
+  double spare_ms = kPlentyMs;
+  for (const Copies* copies : {&residents_[node], &further}) {
+    for (const CopyId copy : *copies) {
+      const auto place = [&](ModuleId module) {
+        return std::ranges::count(further, module, &CopyId::module) > 0 ? node : node_of({module, copy.slot});
+      };
+      for (const std::uint32_t loop : loops.through(copy.module)) {
+        const LoopTimes times = times_of(loops.all()[loop], place, end_ms);
+        if (times.on_wires_ms > 0) spare_ms = std::min(spare_ms, times.allowed_ms - times.on_wires_ms);
+      }
+    }
+  }
+  return kUsualMs / std::max(spare_ms, kLittleMs);
 }
+
+double Mover::weight(NodeId node) const { return std::pow(std::max(sensitivity(node), 1.0), 2); }
 
 std::vector<Copies> Mover::groups_of(const Copies& copies) const {
   std::vector<Copies> groups;
@@ -63,16 +93,17 @@ std::vector<Copies> Mover::groups_of(const Copies& copies) const {
 
 Situation Mover::now_on(NodeId node) const {
   const CapacityGauge::Machine& machine = gauge[node];
-  return {least.load(node), machine.lost.sure(), machine.delay_ms.sure(), machine.trailing.sure()};
+  return {least.load(node), machine.lost.sure(), machine.delay_ms.sure(), machine.trailing.sure(), sensitivity(node)};
 }
 
 Situation Mover::feared_on(NodeId node, const Copies& further) const {
   const CapacityGauge::Machine& machine = gauge[node];
   double load = least.load(node);
   for (const CopyId copy : further) load += node_of(copy) == node ? 0 : least.load_of(copy.module, node);
-  const double at_work = residents_[node].empty() ? machine.further_loss : 0;
-  return {load, std::min(machine.lost.feared() + at_work, 0.9), machine.delay_ms.feared(),
-          machine.trailing.feared()};
+  const double lost = residents_[node].empty() ? machine.lost.feared() + machine.further_loss
+                                               : lost_under(load, least.load(node), machine.lost.feared());
+  return {load, std::min(lost, 0.9), machine.delay_ms.feared(),
+          machine.trailing.feared(), sensitivity(node, further)};
 }
 
 double Mover::drawbacks(const Copies& copies, NodeId to) const {

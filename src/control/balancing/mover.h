@@ -5,8 +5,11 @@
 #include "control/balancing/rebalancing.h"
 #include "control/balancing/situation.h"
 #include "control/repair/memory_budget.h"
+#include "placement/short_loops.h"
 
 namespace myelin {
+
+inline double tune(const char* name, double usual) { const char* v = getenv(name); return v ? atof(v) : usual; }
 
 struct CopyId {
   ModuleId module;
@@ -17,8 +20,9 @@ using Copies = std::vector<CopyId>;
 // What holds moves back.
 struct Restraint {
   struct Copy {
-    double moved = 0;       // how often it has lately. Each time, the next move must gain more
-    bool unloaded = false;  // it has left the others of its keeper for their load, and is not to rejoin them
+    double moved = 0;  // how often it has lately. Each time, the next move must gain more
+    // It has left the others of its keeper, for their load or its loop, and is not to rejoin them.
+    bool stays_apart = false;
   };
   Copy& operator[](CopyId copy) { return copies[copy.module][copy.slot]; }
 
@@ -27,12 +31,15 @@ struct Restraint {
   std::vector<bool> rests;                    // by node: it is given nothing
   std::vector<bool> moving;                   // by node: copies are coming or going
   std::vector<std::pair<Nanos, Nanos>> full;  // by node: since and until when it was last too full
+  // A good machine that is being vacated, and the one whose copies it is for.
+  NodeId vacated = kNoNode;
+  NodeId heir = kNoNode;
 };
 
 // For one review. Each move that it adds to `change` counts in all that it says afterwards.
 class Mover {
  public:
-  Mover(const RunContext& leader, const FailureDetector& reports, Restraint& held_back, Rebalancing& change);
+  Mover(const RunContext& leader, const FailureDetector& reports, const ShortLoops& short_loops, Restraint& held_back, Rebalancing& change);
 
   // The healthy nodes that compute.
   const std::vector<NodeId>& busy_nodes() const { return busy_; }
@@ -42,7 +49,9 @@ class Mover {
   NodeId twin_of(CopyId copy) const { return least.node_of(copy.module, 1 - copy.slot); }
   // The most that any of them has.
   double moved(const Copies& copies) const;
-  // How much its stalls cost the run, against those of a node whose short loops are all within it.
+  // As in Situation, were those copies there too. It goes by the round trips that the run has now.
+  double sensitivity(NodeId node, const Copies& further = {}) const;
+  // How much its stalls cost the run, against those of a node whose tight loops are all within it.
   double weight(NodeId node) const;
   // With no short loop between any two groups. The heaviest comes first.
   std::vector<Copies> groups_of(const Copies& copies) const;
@@ -68,6 +77,7 @@ class Mover {
   const Blueprint& run;
   const FailureDetector& detector;
   const CapacityGauge& gauge;
+  const ShortLoops& loops;
   Restraint& restraint;
   // By the least and the most work of the last seconds.
   Outlook least;

@@ -48,12 +48,6 @@ bool Outlook::in_short_loop(ModuleId one, ModuleId other) const {
   return one != other && found != loops.end() && found->second <= kShortLoopTicks;
 }
 
-bool Outlook::is_in_a_cut_short_loop(ModuleId module, std::size_t slot) const {
-  return std::ranges::any_of(loops_of(module), [&](const auto& loop) {
-    return loop.second <= kShortLoopTicks && node_of(loop.first, slot) != node_of(module, slot);
-  });
-}
-
 double Outlook::loop_with(ModuleId module, std::size_t slot, NodeId node) const {
   double tightest = 0;
   for (const auto& [other, reach] : loops_of(module)) {

@@ -21,7 +21,6 @@ class Outlook {
   double load_with(ModuleId module, std::size_t slot, NodeId node) const;
   // For frames to go round the tightest loop that it forms with one other module.
   double loop_with(ModuleId module, std::size_t slot, NodeId node) const;
-  bool is_in_a_cut_short_loop(ModuleId module, std::size_t slot) const;
   bool in_short_loop(ModuleId one, ModuleId other) const;
 
  private:

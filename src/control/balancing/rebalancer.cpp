@@ -126,13 +126,16 @@ Rebalancing Rebalancer::review() {
   restraint_.moving.assign(rests_.size(), false);
   for (const auto& [route, copies] : moves)
     restraint_.moving[route.first] = restraint_.moving[route.second] = true;
-  Mover mover(context_, detector_, restraint_, change);
+  Mover mover(context_, detector_, loops_, restraint_, change);
   // Random moves are to stay apart, and a run that is far behind has no time for more than relief.
   const bool tidies = options.random_moves == 0 && !context_.far_behind();
-  if (tidies) mend_cut_loops(mover);
+  if (tidies) {
+    mend_cut_loops(mover);
+    join_cut_loops(mover);
+    anchor_modules(mover);  // before any other copies can take a machine that it has vacated
+  }
   relieve_machines(mover);
   if (tidies) reunite_copies(mover);
-  if (tidies) anchor_modules(mover);
   Moves added;
   for (const entry::Move& move : change.place.moves) add_moves(move.module, move.holders, added);
   for (const auto& [route, copies] : added) begun_.try_emplace(route, context_.now, copies[0]);

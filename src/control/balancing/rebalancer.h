@@ -27,6 +27,7 @@ class Rebalancer {
 
   const RunContext& context_;
   const FailureDetector& detector_;
+  const ShortLoops loops_{context_.run->wiring, [](const Link& /*link*/) { return Cadence(); }};
   Nanos reviewed_at_ = context_.now;
   Nanos called_at_ = context_.now;
   Nanos calm_from_ = INT64_MIN;

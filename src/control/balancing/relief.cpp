@@ -11,7 +11,12 @@ namespace {
 constexpr double kLeastGain = 0.25;
 constexpr double kGainAfterAMove = 1.5;  // times as much
 // Ticks are then about to be late, however often the copies have moved.
-constexpr double kGainBesideAShakyTwin = 0.15;
+constexpr double kGainBesideAShakyTwin = 0.2;
+// With no more strain, copies stay whatever they could gain: they mostly keep time, a move burdens two
+// machines, and the spare often turns out no better. The first is 28% of lost time at a third of a load, or 20%
+// at 42%. See journal/bad-weather.md.
+const double kBorneBesideASoundTwin = tune("MYELIN_FLOOR", 0.65);
+const double kBorneBesideAShakyTwin = kBorneBesideASoundTwin - 0.2;
 // A single copy goes only where a tick will take at most this share of what it takes now, so it will not want
 // back.
 constexpr double kNotablyLess = 0.8;
@@ -72,7 +77,11 @@ bool scatter(Mover& mover, const Copies& copies, NodeId from, double needed) {
   constexpr double kMostBusy = 0.7;
   constexpr double kMostStalls = 0.2;
   const Situation here = mover.now_on(from);
-  if (here.stalls() <= Situation::kBearableStalls || mover.context.far_behind() || mover.pulls("no_groups"))
+  // Groups take room on the best machines, and add messages. So beside a sound twin they bear more.
+  constexpr double kBearableBesideASoundTwin = 0.5;
+  const double bearable =
+      std::lerp(kBearableBesideASoundTwin, Situation::kBearableStalls, shakiness_of_twins(mover, copies));
+  if (here.felt_stalls() <= bearable || mover.context.far_behind() || mover.pulls("no_groups") || getenv("MYELIN_NO_GROUPS"))
     return false;
   bool moves = false;
   for (const Copies& group : mover.groups_of(copies)) {
@@ -84,7 +93,7 @@ bool scatter(Mover& mover, const Copies& copies, NodeId from, double needed) {
       if (!mover.may_relieve(to, from)) continue;
       const Situation there = mover.feared_on(to, group);
       if (there.busy() > kMostBusy || there.trails() ||
-          there.stalls() > std::min(kMostStalls, here.stalls() - needed))
+          there.stalls() > std::min(kMostStalls, here.felt_stalls() - needed))
         continue;
       if (const double cost = there.strain() + mover.drawbacks(group, to);
           cost < best.first && mover.have_room(group, to))
@@ -113,7 +122,9 @@ bool leave(Mover& mover, NodeId node) {
   const auto twin_keeps_time = [&](CopyId copy) {
     return mover.detector.lag(copy.module, mover.twin_of(copy)) <= kBlockTicks;
   };
-  if (here.strain() <= needed || (here.is_sound() && std::ranges::all_of(copies, twin_keeps_time)))
+  const double borne =
+      std::lerp(kBorneBesideASoundTwin, kBorneBesideAShakyTwin, shakiness_of_twins(mover, copies));
+  if (here.strain() <= std::max(needed, borne) || (here.is_sound() && std::ranges::all_of(copies, twin_keeps_time)))
     return false;
   const NodeId to = successor(mover, copies, node, needed);
   if (to == kNoNode) return scatter(mover, copies, node, needed);
@@ -163,7 +174,7 @@ void unload(Mover& mover, NodeId node) {
     }
   }
   if (!best) return;
-  mover.restraint[best->first].unloaded = true;
+  mover.restraint[best->first].stays_apart = true;
   mover.move({best->first}, best->second);
 }
 

@@ -16,7 +16,7 @@ std::vector<Copies> scattered_copies(const Mover& mover) {
   std::map<NodeId, Copies> by_keeper;
   for (const NodeId node : mover.busy_nodes()) {
     for (const CopyId copy : mover.residents(node)) {
-      if (!mover.restraint[copy].unloaded && mover.is_cheap_to_move(copy))
+      if (!mover.restraint[copy].stays_apart && mover.is_cheap_to_move(copy))
         by_keeper[mover.context.placement.staying(copy.module)[copy.slot]].push_back(copy);
     }
   }
@@ -33,7 +33,7 @@ std::vector<Copies> scattered_copies(const Mover& mover) {
 }
 
 // To the best machine that then has no more than those stalls. It may have some of them already.
-bool gather(Mover& mover, const Copies& copies, double most_stalls, bool may_share, std::string_view why) {
+bool gather(Mover& mover, const Copies& copies, double most_stalls, bool may_share, std::string_view why, double most_load = kFullLoad) {
   // Of strain. So the larger part stays, unless another machine is clearly better.
   constexpr double kOfMovingAll = 0.2;
   const auto count = [](const Copies& some) { return static_cast<double>(some.size()); };
@@ -46,7 +46,7 @@ bool gather(Mover& mover, const Copies& copies, double most_stalls, bool may_sha
     Situation there = mover.feared_on(to, coming);
     there.load = mover.most.load(to);
     for (const CopyId copy : coming) there.load += mover.most.load_of(copy.module, to);
-    if (there.stalls() > most_stalls || there.load > kFullLoad || there.trails() ||
+    if (there.stalls() > most_stalls || there.load > most_load || there.trails() ||
         (!may_share && mover.residents(to).size() > there_already))
       continue;
     const double cost =
@@ -75,6 +75,37 @@ void mend_cut_loops(Mover& mover) {
         most_stalls = std::max(most_stalls, mover.feared_on(node, {}).stalls());
       if (!gather(mover, copies, Situation::kBearableStalls, false, kWhy))
         gather(mover, group, most_stalls, true, kWhy);
+    }
+  }
+}
+
+void join_cut_loops(Mover& mover) {
+  // Well under the load at which the loop would be cut again.
+  constexpr double kMostLoad = 0.7;
+  constexpr double kMostStalls = 0.25;
+  // Of Restraint::Copy::moved, 10 s after a single move.
+  constexpr double kRested = 0.8;
+  for (const ShortLoops::Loop& loop : mover.loops.all()) {
+    for (std::size_t slot = 0; loop.reach <= kShortLoopTicks && slot < mover.run.options.copies; ++slot) {
+      const NodeId one = mover.node_of({loop.hops[0].source, slot});
+      const NodeId other = mover.node_of({loop.hops[0].target, slot});
+      if (one == other || !mover.may_begin_a_move() || mover.restraint.moving[one] ||
+          mover.restraint.moving[other] || std::min(mover.sensitivity(one), mover.sensitivity(other)) <= 1)
+        continue;
+      Copies group;
+      for (const ModuleId module : mover.loops.tied_to(loop.hops[0].source, [&](ModuleId tied) {
+             return mover.node_of({tied, slot}) == one || mover.node_of({tied, slot}) == other;
+           }))
+        group.push_back({module, slot});
+      if (mover.moved(group) > kRested ||
+          !std::ranges::all_of(group, std::bind_front(&Mover::is_cheap_to_move, &mover)) ||
+          !gather(mover, group, kMostStalls, true, "a short loop has too little time between machines", kMostLoad))
+        continue;
+      // Those of the keeper that has most of them still belong together.
+      const auto keeper = [&](CopyId copy) { return mover.context.placement.staying(copy.module)[slot]; };
+      const NodeId main = keeper(std::ranges::max(
+          group, {}, [&](CopyId copy) { return std::ranges::count(group, keeper(copy), keeper); }));
+      for (const CopyId copy : group) mover.restraint[copy].stays_apart |= keeper(copy) != main;
     }
   }
 }
