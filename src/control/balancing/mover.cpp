@@ -7,14 +7,9 @@
 namespace myelin {
 namespace {
 
-// A thread loses time only while it wants to run, a host takes more from a busy guest, and the machine's
-// network finds no free core. Shared machines that lost 3% at a third of a load lost 20% at two thirds.
-double lost_under(double load, double present_load, double present_lost) {
-  static const double kLostForMoreLoad = tune("MYELIN_SLOPE", 0.3);
-  constexpr double kMostTimes = 2;
-  if (load <= present_load) return present_lost;
-  return present_lost * std::min(load / present_load, kMostTimes) + kLostForMoreLoad * (load - present_load);
-}
+// A host takes more from a busy guest, and the machine's network finds no free core. Shared machines that lost
+// 3% at a third of a load lost about 20% at two thirds. See journal/bad-weather.md.
+const double kLostForMoreLoad = tune("MYELIN_SLOPE", 0.3);
 
 }  // namespace
 
@@ -40,6 +35,7 @@ Mover::Mover(const RunContext& leader, const FailureDetector& reports, const Sho
   for (NodeId node = 0; node < run.nodes.size(); ++node) {
     if (detector.healthy(node) && !residents_[node].empty()) busy_.push_back(node);
   }
+  for (const NodeId node : busy_) usual_load_ += least.load(node) / static_cast<double>(busy_.size());
 }
 
 double Mover::moved(const Copies& copies) const {
@@ -49,10 +45,10 @@ double Mover::moved(const Copies& copies) const {
 }
 
 double Mover::sensitivity(NodeId node, const Copies& further) const {
-  // What the tightest loop has to spare, for a sensitivity of 2, 1 and a half.
+  // What the tightest loop has to spare, for a sensitivity of 2, 1 and 0.75.
   constexpr double kLittleMs = 1.5;
   constexpr double kUsualMs = 3;
-  constexpr double kPlentyMs = 6;
+  constexpr double kPlentyMs = 4;
   const auto end_ms = [&](NodeId /*end*/) { return gauge.usual_round_trip_ms() / 4; };
   double spare_ms = kPlentyMs;
   for (const Copies* copies : {&residents_[node], &further}) {
@@ -100,8 +96,12 @@ Situation Mover::feared_on(NodeId node, const Copies& further) const {
   const CapacityGauge::Machine& machine = gauge[node];
   double load = least.load(node);
   for (const CopyId copy : further) load += node_of(copy) == node ? 0 : least.load_of(copy.module, node);
-  const double lost = residents_[node].empty() ? machine.lost.feared() + machine.further_loss
-                                               : lost_under(load, least.load(node), machine.lost.feared());
+  const bool is_idle = residents_[node].empty();
+  // An idle machine's figure is for a usual load. A busy one's threads lose time only while they want to run.
+  const double known_at = std::max(is_idle ? usual_load_ : least.load(node), load / 2);
+  const double lost = (is_idle ? machine.lost.feared() + machine.further_loss
+                               : machine.lost.feared() * (load > known_at ? load / known_at : 1)) +
+                      kLostForMoreLoad * std::max(load - known_at, 0.0);
   return {load, std::min(lost, 0.9), machine.delay_ms.feared(),
           machine.trailing.feared(), sensitivity(node, further)};
 }

@@ -88,6 +88,7 @@ class Mover {
   MemoryBudget memory_;
   std::vector<Copies> residents_;
   std::vector<NodeId> busy_;
+  double usual_load_ = 0;  // of those
 };
 
 // The module's holders in `place`, which is given the present ones if it has none.

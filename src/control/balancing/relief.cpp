@@ -119,13 +119,12 @@ bool leave(Mover& mover, NodeId node) {
   });
   if (copies.empty()) return false;
   const double needed = least_gain(mover, copies);
-  const auto twin_keeps_time = [&](CopyId copy) {
+  const bool twins_keep_time = std::ranges::all_of(copies, [&](CopyId copy) {
     return mover.detector.lag(copy.module, mover.twin_of(copy)) <= kBlockTicks;
-  };
-  const double borne =
-      std::lerp(kBorneBesideASoundTwin, kBorneBesideAShakyTwin, shakiness_of_twins(mover, copies));
-  if (here.strain() <= std::max(needed, borne) || (here.is_sound() && std::ranges::all_of(copies, twin_keeps_time)))
-    return false;
+  });
+  const double borne = std::lerp(kBorneBesideASoundTwin, kBorneBesideAShakyTwin,
+                                 twins_keep_time ? shakiness_of_twins(mover, copies) : 1);
+  if (here.strain() <= std::max(needed, borne) || (here.is_sound() && twins_keep_time)) return false;
   const NodeId to = successor(mover, copies, node, needed);
   if (to == kNoNode) return scatter(mover, copies, node, needed);
   mover.move(copies, to);

@@ -72,7 +72,7 @@ void mend_cut_loops(Mover& mover) {
       // The loop is as slow as its worst machine already.
       double most_stalls = Situation::kBearableStalls;
       for (const auto& [node, piece] : pieces)
-        most_stalls = std::max(most_stalls, mover.feared_on(node, {}).stalls());
+        most_stalls = std::max(most_stalls, mover.feared_on(node, group).stalls());
       if (!gather(mover, copies, Situation::kBearableStalls, false, kWhy))
         gather(mover, group, most_stalls, true, kWhy);
     }

@@ -19,7 +19,7 @@ constexpr Nanos kGust = 250 * kMillisecond;
 class Climate {
  public:
   Climate(Random& random, const std::string& kind) : is_crowded_(kind == "crowded") {
-    if (kind == "unsettled" || kind == "long hops") calm_for_ = random.one_of({400, 400, 60, 60, 20}) * kSecond;
+    if (kind == "unsettled" || kind == "long hops" || kind == "tight hosts") calm_for_ = random.one_of({400, 400, 60, 60, 20}) * kSecond;
     // As measured on shared machines: many are a little bad, and often.
     if (is_crowded_) calm_for_ = random.one_of({400, 400, 10, 10, 5}) * kSecond;
   }
@@ -73,6 +73,11 @@ class Congestion {
   double aim_ms_;
 };
 
+// By a host that takes `tightness` at a third of a load. Beyond a half, the guest's network wants cores too.
+double taken_under(double load, double tightness) {
+  return tightness * std::sqrt(3 * std::max(load, 0.1)) + 0.8 * std::max(load - 0.45, 0.0);
+}
+
 struct Spells {
   Tick late = 0;
   Tick longest = 0;
@@ -95,18 +100,19 @@ void Trial::ride_out_weather() {
   // A real node's tick waits for any of its threads, and its frames for the thread of its network.
   const bool is_crowded = kind == "crowded";
   const bool has_long_hops = kind == "long hops";
+  const bool has_tight_hosts = kind == "tight hosts";
   Stopwatch stopwatch(cluster_);
   std::map<std::pair<ModuleId, NodeId>, Nanos> last_steps;
   std::int64_t copies_begun = 0;
-  std::set<NodeId> busy;
+  std::vector<int> steps(cluster_.nodes());  // in this gust
   cluster_.on_step = [&](const Cluster::Step& step, TickOutput&) {
     stopwatch.see(step);
-    busy.insert(step.node);
+    ++steps[step.node];
     const auto [last, is_new] = last_steps.try_emplace({step.module, step.node}, step.finished);
     copies_begun += is_new || step.finished > std::exchange(last->second, step.finished) + kSecond ? 1 : 0;
   };
   add_user<Reader>(std::vector{kLogStream});
-  await_ticks(1000);
+  await_ticks(has_long_hops || has_tight_hosts ? 3000 : 1000);  // their slow wires make the start late
   stopwatch.origin = cluster_.history().start_of(0, cluster_.progress().clock);
   const Tick from = cluster_.progress().saved;
   const std::int64_t at_first = copies_begun;
@@ -119,6 +125,9 @@ void Trial::ride_out_weather() {
   const std::size_t pair = random.below(kPairsInWeather);
   std::vector<Congestion> congestion;
   while (has_long_hops && congestion.size() < cluster_.nodes()) congestion.emplace_back(random);
+  std::vector<double> tightness;
+  while (has_tight_hosts && tightness.size() < cluster_.nodes())
+    tightness.push_back(random.one_of({0.02, 0.03, 0.05, 0.15, 0.19}));
   for (Nanos time = 0; time < kWeatherLasts; time += kGust) {
     std::vector<double> stolen;
     for (Climate& host : hosts) {
@@ -126,19 +135,18 @@ void Trial::ride_out_weather() {
       if (is_hit && time == 5 * kSecond) host.turn_bad(kind == "all bad" ? 0.25 : 0.5, 15 * kSecond);
       stolen.push_back(host.next(random));
     }
-    // A host takes less from a guest that seldom wants to run.
-    for (NodeId node = 0; node < cluster_.nodes(); ++node)
-      blow(world(), node,
-           stolen[node % stolen.size()] / (busy.contains(node) ? 1
-                                           : is_crowded        ? 4
-                                                               : 2),
-           is_crowded ? 1 : 0.25);
-    for (NodeId node = 0; node < congestion.size(); ++node) {
+    for (NodeId node = 0; node < cluster_.nodes(); ++node) {
+      double taken = stolen[node % stolen.size()];
+      const double load = std::exchange(steps[node], 0) * cluster_.setup().plan.work[0] / (kGust / kTickLength);
+      if (has_tight_hosts) taken = std::min(taken + taken_under(load, tightness[node]), 0.6);
+      // A host takes less from a guest that seldom wants to run.
+      blow(world(), node, taken / (load > 0 ? 1 : is_crowded ? 4 : 2), is_crowded || has_tight_hosts ? 1 : 0.25);
+      if (!has_long_hops && !has_tight_hosts) continue;
       // On shared machines, each tenth that is stolen beyond the first adds a ms.
-      const auto of_stalls = static_cast<Nanos>(std::max(stolen[node % stolen.size()] - 0.1, 0.0) * 10 * kMillisecond);
-      world().network().wires.lag_into[node] = (congestion[node].next(random) + of_stalls) / (busy.contains(node) ? 1 : 4);
+      const Nanos lag = static_cast<Nanos>(std::max(taken - 0.1, 0.0) * 10 * kMillisecond) +
+                        (has_long_hops ? congestion[node].next(random) : 0);
+      world().network().wires.lag_into[node] = lag / (load > 0 ? 1 : 4);
     }
-    busy.clear();
     spdlog::info("** {} ms late, stolen {:.2f}", cluster_.progress().lateness_us / 1000,
                  fmt::join(stolen, " "));
     world().run_for(kGust);
@@ -158,7 +166,7 @@ void Trial::ride_out_weather() {
   cluster_.tally().counts[title + ": copies moved"] += moves;
   cluster_.tally().times[title + ": longest spell"].push_back(spells.longest * kTickLength);
   cluster_.tally().times[title + ": worst lateness"].push_back(stopwatch.worst_lateness(from, to).first);
-  if (has_long_hops) { fmt::print("RESULT load {:.2f} late {} longest {} moves {}\n", cluster_.setup().plan.work[0], spells.late, spells.longest, moves); return; }
+  if (has_long_hops || has_tight_hosts) { fmt::print("RESULT load {:.2f} late {} longest {} moves {}\n", cluster_.setup().plan.work[0], spells.late, spells.longest, moves); return; }
   // Where no machine is better than another, there is nothing to be gained.
   const bool is_even = kind == "calm" || kind == "all bad";
   require(moves <= (is_even ? 0 : is_crowded ? 3 * at_first : at_first), "{}: {} copies moved", title, moves);

@@ -14,6 +14,7 @@ constexpr NodeId kSparesInWeather = 5;
 constexpr ModuleId kModulesOnANode = 3;
 constexpr std::uint64_t kFirstCrowdedSeed = 1000;
 constexpr std::uint64_t kFirstSeedWithCutLoops = 2000;
+constexpr std::uint64_t kFirstSeedWithTightHosts = 3000;
 constexpr std::array kWeathers{"unsettled", "calm", "unsettled", "both twins", "unsettled", "all bad"};
 
 using Tie = std::function<bool(ModuleId, ModuleId)>;
@@ -59,12 +60,13 @@ std::string brain_with_short_loops(Random& random, ModuleId modules, const Tie& 
 Scenario weather_scenario(std::uint64_t seed) {
   Random random(~seed);
   const bool is_crowded = seed >= kFirstCrowdedSeed;
-  const bool has_cut_loops = seed >= kFirstSeedWithCutLoops;
+  const bool has_tight_hosts = seed >= kFirstSeedWithTightHosts;
+  const bool has_cut_loops = seed >= kFirstSeedWithCutLoops && !has_tight_hosts;
   const bool is_full = has_cut_loops ? seed % 2 == 0 : !is_crowded && seed / kWeathers.size() % 2 == 0;
-  const double load = is_full ? 0.65 : 0.45;
+  const double load = has_tight_hosts ? 0.33 : is_full ? 0.65 : 0.45;
   const NodeId pairs = has_cut_loops ? 7 : kPairsInWeather;
   Scenario scenario{
-      .name = has_cut_loops ? "long hops"
+      .name = has_tight_hosts ? "tight hosts" : has_cut_loops ? "long hops"
               : is_crowded  ? "crowded"
                             : kWeathers[seed % kWeathers.size()],
       .model_file = brain_with_short_loops(random, pairs * kModulesOnANode,
@@ -84,7 +86,7 @@ Scenario weather_scenario(std::uint64_t seed) {
                 .members = {spare, static_cast<NodeId>(spare + 1), static_cast<NodeId>(spare + 2)},
                 .bytes = std::vector(modules, 3e6),
                 .one_way_ms = 1,
-                .departures = has_cut_loops ? 3U : 1U};
+                .departures = has_cut_loops || has_tight_hosts ? 3U : 1U};
   for (NodeId first = 0; first < 2 * pairs; first += 2)
     setup.plan.homes.insert(setup.plan.homes.end(), kModulesOnANode, {first, first + 1});
   scenario.setup = std::make_shared<const Setup>(std::move(setup));
@@ -94,7 +96,7 @@ Scenario weather_scenario(std::uint64_t seed) {
                     .bulk_per_kilobyte = 2 * kMillisecond,
                     .buffer = 4 << 10,
                     .datagram_loss_chance = 0.001};
-  if (has_cut_loops) scenario.wires.delay = 1000 * kMicrosecond;
+  if (has_cut_loops || has_tight_hosts) scenario.wires.delay = 1000 * kMicrosecond;
   scenario.speed = {.compute = 2 * kMicrosecond,
                     .step = static_cast<Nanos>(load * kTickLength / kModulesOnANode),
                     .compute_threads = 1};

@@ -94,6 +94,13 @@ TEST_F(RebalancerTest, AMachineThatTurnsBadIsLeftWithinASecondAndNothingMovesBac
   EXPECT_THAT(play(300 * kSecond), IsEmpty());
 }
 
+TEST_F(RebalancerTest, AMachineSoSlowThatAllItsCopiesGiveWayIsLeftToo) {
+  machines[0].slowness = 10;
+  machines[0].lag = 200;
+  machines[0].follows = true;
+  EXPECT_THAT(moves_in(2 * kSecond), ElementsAre(HasSubstr("from n0 to n3")));
+}
+
 TEST_F(RebalancerTest, AMomentsStallMovesNothing) {
   for (int round = 0; round < 5; ++round) {
     machines[0].stolen = 0.9;
@@ -110,8 +117,8 @@ TEST_F(RebalancerTest, BothTwinsLeaveAtOnceWhileTheRunIsLate) {
   EXPECT_THAT(computing(), ElementsAre(2, 2, 3, 3));
 }
 
-TEST_F(RebalancerTest, ALittleLostTimeMovesACopyOnlyOnceItsTwinLosesSomeToo) {
-  machines[0].stolen = 0.08;
+TEST_F(RebalancerTest, SomeLostTimeMovesACopyOnlyOnceItsTwinLosesSomeToo) {
+  machines[0].stolen = 0.18;
   EXPECT_THAT(play(30 * kSecond), IsEmpty());
   machines[1].stolen = 0.15;
   machines[3].memory = 1;
@@ -119,12 +126,12 @@ TEST_F(RebalancerTest, ALittleLostTimeMovesACopyOnlyOnceItsTwinLosesSomeToo) {
 }
 
 TEST_F(RebalancerTest, CopiesThatHaveJustMovedMoveAgainAtOnceIfTheirTwinIsBadToo) {
-  machines[0].stolen = 0.3;
+  machines[0].stolen = 0.35;
   play(kSecond);
   ASSERT_THAT(computing(), ElementsAre(1, 1, 3, 3));
   // The twin's machine is not to be left.
   machines[2].memory = 1;
-  machines[3].stolen = 0.1;
+  machines[3].stolen = 0.16;
   machines[0].stolen = 0;
   EXPECT_THAT(play(10 * kSecond), IsEmpty());
   machines[1].stolen = 0.2;
@@ -226,7 +233,7 @@ TEST_F(RebalancerTest, ANodeWithALongRoundTripGivesAllToOneSpare) {
   machines[1].round_trip = 2 * kMillisecond;
   EXPECT_THAT(play(kLongEnough), IsEmpty());
   machines[1].round_trip = 6 * kMillisecond;
-  EXPECT_THAT(moves_in(2 * kSecond), ElementsAre(HasSubstr("round trip")));
+  EXPECT_THAT(moves_in(3 * kSecond), ElementsAre(HasSubstr("round trip")));
   EXPECT_THAT(computing(), ElementsAre(0, 0, 3, 3)) << "node 2 is a member of the input log";
 }
 
@@ -372,6 +379,61 @@ TEST_F(TwoPairsTest, ALongRoundTripThatShowsOnlyAtWorkCountsLikewise) {
   play(60 * kSecond);
   EXPECT_TRUE(has_a_good_machine(0));
   EXPECT_TRUE(has_a_good_machine(1));
+}
+
+// The two modules are in a loop of reach 6, which the plan has cut.
+struct PlannedCutTest : RebalancerTest {
+  explicit PlannedCutTest(double each = 0.3, Tick delay = 2)
+      : RebalancerTest([delay](myelin::Setup& setup) {
+          setup.nodes.push_back({.name = "n4", .machine = 4});
+          setup.plan.homes = {{0, 1}, {2, 3}};
+          tie_modules(setup, delay);
+        }) {
+    work = {each, each};
+    play(kLongEnough);
+  }
+  void set_round_trips(Nanos time) {
+    for (Machine& machine : machines) machine.round_trip = time;
+  }
+};
+
+TEST_F(PlannedCutTest, ItIsMadeWholeOnceRoundTripsAreLongAndStaysSo) {
+  EXPECT_THAT(play(30 * kSecond), IsEmpty());
+  set_round_trips(3 * kMillisecond);
+  EXPECT_THAT(moves_in(3 * kSecond), ElementsAre(HasSubstr("too little time"), HasSubstr("too little time")));
+  for (const std::size_t slot : {0, 1})
+    EXPECT_EQ(context.placement.computer(0, slot), context.placement.computer(1, slot));
+  set_round_trips(kMillisecond);
+  EXPECT_THAT(play(100 * kSecond), IsEmpty());
+}
+
+struct HeavyPlannedCutTest : PlannedCutTest {
+  explicit HeavyPlannedCutTest(Tick delay = 2) : PlannedCutTest(0.45, delay) {
+    set_round_trips(3 * kMillisecond);
+    play(kLongEnough);
+    machines[0].round_trip = 5 * kMillisecond;
+  }
+};
+
+TEST_F(HeavyPlannedCutTest, ItStaysCutAndLeavesAMachineWithALongerRoundTrip) {
+  EXPECT_THAT(moves_in(30 * kSecond), ElementsAre(HasSubstr("from n0 to n4")));
+}
+
+struct SlackPlannedCutTest : HeavyPlannedCutTest {
+  SlackPlannedCutTest() : HeavyPlannedCutTest(10) {}
+};
+
+TEST_F(SlackPlannedCutTest, ThatMachineIsGoodEnough) { EXPECT_THAT(play(30 * kSecond), IsEmpty()); }
+
+TEST_F(TwoPairsTest, ABadMachinesCopiesGoToAMiddlingSpareAndDoNotFillAGoodBusyMachine) {
+  work = {0.3, 0.3};
+  machines[2].stolen = machines[3].stolen = 0.03;
+  machines[4].stolen = 0.1;
+  play(kLongEnough);
+  machines[0].stolen = 0.4;
+  EXPECT_THAT(moves_in(5 * kSecond), ElementsAre(HasSubstr("from n0 to n4")));
+  machines[1].stolen = 0.4;
+  EXPECT_THAT(moves_in(5 * kSecond), ::testing::Not(::testing::Contains(HasSubstr("no one machine"))));
 }
 
 TEST_F(TwoPairsTest, NoGoodMachineIsVacatedForAModuleThatHasOne) {

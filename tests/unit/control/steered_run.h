@@ -18,6 +18,7 @@ class SteeredRun : public ::testing::Test, protected LoneNode {
     Tick disk_lag = 0;
     std::int64_t memory = 0;
     double stolen = 0;
+    bool follows = false;
     HopStages stages;
     MachineTimes times{.cores = 1};
   };
@@ -55,6 +56,7 @@ class SteeredRun : public ::testing::Test, protected LoneNode {
                                 .held = due,
                                 .tick_cost = cost,
                                 .tick_events = static_cast<std::uint64_t>(1e6 * work[module]),
+                                .follows = machine.follows,
                                 .ticks_on_time = machine.computed}});
       machine.stages.round_trip.add(machine.round_trip);
     }
