@@ -10,12 +10,8 @@ std::span<const std::string_view> levers() {
   static constexpr auto kLevers = std::to_array<std::string_view>({
       "nothing",
       // The controller's. See docs/internals/controller.md.
-      "stay_put",      // no move begins for a machine's sake
-      "ignore_twins",  // a move must gain as much beside a twin that loses time
-      "trust_twins",   // and twice as much beside one that does not
-      "no_groups",     // a machine's copies leave together or not at all
-      "anchors",       // copies on two machines with poor records get a better one
-      "seats_stay",    // the input log takes no notice of lost time
+      "stay_put",    // no move begins for a machine's sake
+      "seats_stay",  // the input log takes no notice of lost time
       // The tick path's.
       "relays",  // long links go through relays if the plan says that they do not, and the other way round
       "sides",   // likewise, a node hears only its own side

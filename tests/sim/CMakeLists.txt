@@ -119,6 +119,8 @@ if(NOT MYELIN_SANITIZE)  # It simulates minutes.
     add_test(NAME sim.weather_${first}_to_${last} COMMAND myelin_sim --mode weather --seeds ${first}..${last})
   endforeach()
   add_test(NAME sim.crowded_hosts COMMAND myelin_sim --mode weather --seeds 1000..1001)
+  add_test(NAME sim.long_hops COMMAND myelin_sim --mode weather --seed 2006)
+  add_test(NAME sim.tight_hosts COMMAND myelin_sim --mode weather --seed 3001)
   add_test(NAME sim.burst COMMAND myelin_sim --mode burst --seeds 0..9)
   add_test(NAME sim.late COMMAND myelin_sim --mode late --seed 0)
 endif()

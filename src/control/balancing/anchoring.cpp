@@ -45,8 +45,7 @@ bool is_needy(const Mover& mover, NodeId node) {
   const Situation own{.lost = lost, .sensitivity = mover.sensitivity(node)};
   if (own.sensitivity > 1 && own.felt_stalls() > kBearableInACutLoop) return true;
   const Situation pair{.lost = std::min(lost, record_of_twins(mover, node))};
-  return mover.restraint.moves_under_way == 0 &&
-         (mover.pulls("anchors") || pair.stalls() > Situation::kBearableStalls);
+  return mover.restraint.moves_under_way == 0 && pair.stalls() > Situation::kBearableStalls;
 }
 
 }  // namespace
@@ -78,7 +77,9 @@ void anchor_modules(Mover& mover) {
   const NodeId spare = best_spare(mover, weakest, most_stalls);
   if (spare == kNoNode) return;
   if (gain_on(spare) > kLeastFallOfRisk)
-    return mover.move(mover.residents(weakest), spare, mover.sensitivity(weakest) > 1 ? "a cut loop needs a machine with a better record" : "both twins' machines have a poor record");
+    return mover.move(mover.residents(weakest), spare,
+                      mover.sensitivity(weakest) > 1 ? "a cut loop needs a machine with a better record"
+                                                     : "both twins' machines have a poor record");
   const auto gain_by_vacating = [&](NodeId node) {
     if (restraint.moving[node] || mover.moved(mover.residents(node)) > kRested) return 0.0;
     const double there = std::max(record(mover, spare), record(mover, weakest));

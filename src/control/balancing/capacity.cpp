@@ -109,7 +109,8 @@ void CapacityGauge::see_module(const RunContext& context, const FailureDetector&
     const auto [other, twin] = copies[1 - side];
     const Tick twin_lag = detector.lag(module, other).value_or(0);
     // A copy that is late because it waits for another machine takes no longer over its ticks.
-    sums[node].trails |= !gives_way &&
+    sums[node].trails |=
+        !gives_way &&
         detector.lag(module, node).value_or(0) > (twin_lag > 0 ? twin_lag + 2 * kBlockTicks : lead) &&
         detector.meter(node).service_ms() > kNotableContrast * detector.meter(other).service_ms();
     const auto [fewer, more] = std::minmax(own->tick_events, twin->tick_events);

@@ -7,14 +7,14 @@
 namespace myelin {
 namespace {
 
-// A host takes more from a busy guest, and the machine's network finds no free core. Shared machines that lost
-// 3% at a third of a load lost about 20% at two thirds. See journal/bad-weather.md.
-const double kLostForMoreLoad = tune("MYELIN_SLOPE", 0.3);
+// A host takes more from a busy guest, and the machine's network finds no free core. Shared machines that
+// lost 3% at a third of a load lost about 20% at two thirds. See journal/bad-weather.md.
+constexpr double kLostForMoreLoad = 0.3;
 
 }  // namespace
 
-Mover::Mover(const RunContext& leader, const FailureDetector& reports, const ShortLoops& short_loops, Restraint& held_back,
-             Rebalancing& change)
+Mover::Mover(const RunContext& leader, const FailureDetector& reports, const ShortLoops& short_loops,
+             Restraint& held_back, Rebalancing& change)
     : context(leader),
       run(*leader.run),
       detector(reports),
@@ -89,7 +89,8 @@ std::vector<Copies> Mover::groups_of(const Copies& copies) const {
 
 Situation Mover::now_on(NodeId node) const {
   const CapacityGauge::Machine& machine = gauge[node];
-  return {least.load(node), machine.lost.sure(), machine.delay_ms.sure(), machine.trailing.sure(), sensitivity(node)};
+  return {least.load(node), machine.lost.sure(), machine.delay_ms.sure(), machine.trailing.sure(),
+          sensitivity(node)};
 }
 
 Situation Mover::feared_on(NodeId node, const Copies& further) const {
@@ -102,8 +103,8 @@ Situation Mover::feared_on(NodeId node, const Copies& further) const {
   const double lost = (is_idle ? machine.lost.feared() + machine.further_loss
                                : machine.lost.feared() * (load > known_at ? load / known_at : 1)) +
                       kLostForMoreLoad * std::max(load - known_at, 0.0);
-  return {load, std::min(lost, 0.9), machine.delay_ms.feared(),
-          machine.trailing.feared(), sensitivity(node, further)};
+  return {load, std::min(lost, 0.9), machine.delay_ms.feared(), machine.trailing.feared(),
+          sensitivity(node, further)};
 }
 
 double Mover::drawbacks(const Copies& copies, NodeId to) const {

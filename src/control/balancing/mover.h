@@ -9,8 +9,6 @@
 
 namespace myelin {
 
-inline double tune(const char* name, double usual) { const char* v = getenv(name); return v ? atof(v) : usual; }
-
 struct CopyId {
   ModuleId module;
   std::size_t slot;
@@ -39,7 +37,8 @@ struct Restraint {
 // For one review. Each move that it adds to `change` counts in all that it says afterwards.
 class Mover {
  public:
-  Mover(const RunContext& leader, const FailureDetector& reports, const ShortLoops& short_loops, Restraint& held_back, Rebalancing& change);
+  Mover(const RunContext& leader, const FailureDetector& reports, const ShortLoops& short_loops,
+        Restraint& held_back, Rebalancing& change);
 
   // The healthy nodes that compute.
   const std::vector<NodeId>& busy_nodes() const { return busy_; }
@@ -70,8 +69,6 @@ class Mover {
   bool have_room(const Copies& copies, NodeId to) const;
   // They are all on one node. `why` follows the colon in the log.
   void move(const Copies& copies, NodeId to, std::string_view why = {});
-
-  bool pulls(std::string_view lever) const { return run.options.arms.pulls(lever, context.progress.saved); }
 
   const RunContext& context;
   const Blueprint& run;

@@ -13,10 +13,10 @@ constexpr double kGainAfterAMove = 1.5;  // times as much
 // Ticks are then about to be late, however often the copies have moved.
 constexpr double kGainBesideAShakyTwin = 0.2;
 // With no more strain, copies stay whatever they could gain: they mostly keep time, a move burdens two
-// machines, and the spare often turns out no better. The first is 28% of lost time at a third of a load, or 20%
-// at 42%. See journal/bad-weather.md.
-const double kBorneBesideASoundTwin = tune("MYELIN_FLOOR", 0.65);
-const double kBorneBesideAShakyTwin = kBorneBesideASoundTwin - 0.2;
+// machines, and the spare often turns out no better. The first is 28% of lost time at a third of a load, or
+// 20% at 42%. See journal/bad-weather.md.
+constexpr double kBorneBesideASoundTwin = 0.65;
+constexpr double kBorneBesideAShakyTwin = 0.45;
 // A single copy goes only where a tick will take at most this share of what it takes now, so it will not want
 // back.
 constexpr double kNotablyLess = 0.8;
@@ -24,7 +24,7 @@ constexpr double kNotablyLess = 0.8;
 // From 0 to 1: how little the twins of those copies can be counted on.
 double shakiness_of_twins(const Mover& mover, const Copies& copies) {
   constexpr double kFromSoundToShaky = 0.2;
-  if (mover.run.options.copies == 1 || mover.pulls("ignore_twins")) return 0;
+  if (mover.run.options.copies == 1) return 0;
   double stalls = 0;
   for (const CopyId copy : copies) {
     const CapacityGauge::Machine& twin =
@@ -39,8 +39,7 @@ double shakiness_of_twins(const Mover& mover, const Copies& copies) {
 double least_gain(const Mover& mover, const Copies& copies) {
   if (mover.context.far_behind())
     return kLeastGain * std::pow(kGainAfterAMove, std::max(mover.moved(copies), 2.0));
-  const double beside_a_sound_twin =
-      kLeastGain * std::pow(kGainAfterAMove, mover.moved(copies)) * (mover.pulls("trust_twins") ? 2 : 1);
+  const double beside_a_sound_twin = kLeastGain * std::pow(kGainAfterAMove, mover.moved(copies));
   return std::lerp(beside_a_sound_twin, kGainBesideAShakyTwin, shakiness_of_twins(mover, copies));
 }
 
@@ -81,8 +80,7 @@ bool scatter(Mover& mover, const Copies& copies, NodeId from, double needed) {
   constexpr double kBearableBesideASoundTwin = 0.5;
   const double bearable =
       std::lerp(kBearableBesideASoundTwin, Situation::kBearableStalls, shakiness_of_twins(mover, copies));
-  if (here.felt_stalls() <= bearable || mover.context.far_behind() || mover.pulls("no_groups") || getenv("MYELIN_NO_GROUPS"))
-    return false;
+  if (here.felt_stalls() <= bearable || mover.context.far_behind()) return false;
   bool moves = false;
   for (const Copies& group : mover.groups_of(copies)) {
     if (!mover.may_begin_a_move() ||

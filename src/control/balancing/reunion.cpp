@@ -5,6 +5,10 @@
 namespace myelin {
 namespace {
 
+// Of Restraint::Copy::moved, 10 s after a single move.
+constexpr double kRested = 0.8;
+constexpr double kStallsOfAGoodMachine = 0.25;
+
 std::map<NodeId, Copies> by_node(const Mover& mover, const Copies& copies) {
   std::map<NodeId, Copies> pieces;
   for (const CopyId copy : copies) pieces[mover.node_of(copy)].push_back(copy);
@@ -33,7 +37,8 @@ std::vector<Copies> scattered_copies(const Mover& mover) {
 }
 
 // To the best machine that then has no more than those stalls. It may have some of them already.
-bool gather(Mover& mover, const Copies& copies, double most_stalls, bool may_share, std::string_view why, double most_load = kFullLoad) {
+bool gather(Mover& mover, const Copies& copies, double most_stalls, bool may_share, std::string_view why,
+            double most_load = kFullLoad) {
   // Of strain. So the larger part stays, unless another machine is clearly better.
   constexpr double kOfMovingAll = 0.2;
   const auto count = [](const Copies& some) { return static_cast<double>(some.size()); };
@@ -82,9 +87,6 @@ void mend_cut_loops(Mover& mover) {
 void join_cut_loops(Mover& mover) {
   // Well under the load at which the loop would be cut again.
   constexpr double kMostLoad = 0.7;
-  constexpr double kMostStalls = 0.25;
-  // Of Restraint::Copy::moved, 10 s after a single move.
-  constexpr double kRested = 0.8;
   for (const ShortLoops::Loop& loop : mover.loops.all()) {
     for (std::size_t slot = 0; loop.reach <= kShortLoopTicks && slot < mover.run.options.copies; ++slot) {
       const NodeId one = mover.node_of({loop.hops[0].source, slot});
@@ -99,7 +101,8 @@ void join_cut_loops(Mover& mover) {
         group.push_back({module, slot});
       if (mover.moved(group) > kRested ||
           !std::ranges::all_of(group, std::bind_front(&Mover::is_cheap_to_move, &mover)) ||
-          !gather(mover, group, kMostStalls, true, "a short loop has too little time between machines", kMostLoad))
+          !gather(mover, group, kStallsOfAGoodMachine, true,
+                  "a short loop has too little time between machines", kMostLoad))
         continue;
       // Those of the keeper that has most of them still belong together.
       const auto keeper = [&](CopyId copy) { return mover.context.placement.staying(copy.module)[slot]; };
@@ -111,12 +114,9 @@ void join_cut_loops(Mover& mover) {
 }
 
 void reunite_copies(Mover& mover) {
-  // Of Restraint::Copy::moved, 10 s after a single move.
-  constexpr double kRested = 0.8;
-  constexpr double kMostStalls = 0.25;
   for (const Copies& copies : scattered_copies(mover)) {
     if (mover.restraint.moves_under_way == 0 && mover.moved(copies) <= kRested)
-      gather(mover, copies, kMostStalls, false, "its keeper's copies are apart");
+      gather(mover, copies, kStallsOfAGoodMachine, false, "its keeper's copies are apart");
   }
 }
 

@@ -19,7 +19,8 @@ struct Situation {
   double lost = 0;
   double delay_ms = 0;
   double trailing = 0;
-  // To stalls and delay: over 1 for copies in a cut loop with little to spare, and under 1 for those with much.
+  // To stalls and delay: over 1 for copies in a cut loop with little to spare, and under 1 for those with
+  // much.
   double sensitivity = 1;
 
   // How likely they are to fall behind. At 1 they mostly do. Lost time counts twice over: it leaves less for

@@ -19,7 +19,8 @@ constexpr Nanos kGust = 250 * kMillisecond;
 class Climate {
  public:
   Climate(Random& random, const std::string& kind) : is_crowded_(kind == "crowded") {
-    if (kind == "unsettled" || kind == "long hops" || kind == "tight hosts") calm_for_ = random.one_of({400, 400, 60, 60, 20}) * kSecond;
+    if (kind == "unsettled" || kind == "long hops" || kind == "tight hosts")
+      calm_for_ = random.one_of({400, 400, 60, 60, 20}) * kSecond;
     // As measured on shared machines: many are a little bad, and often.
     if (is_crowded_) calm_for_ = random.one_of({400, 400, 10, 10, 5}) * kSecond;
   }
@@ -137,10 +138,15 @@ void Trial::ride_out_weather() {
     }
     for (NodeId node = 0; node < cluster_.nodes(); ++node) {
       double taken = stolen[node % stolen.size()];
-      const double load = std::exchange(steps[node], 0) * cluster_.setup().plan.work[0] / (kGust / kTickLength);
+      const double load =
+          std::exchange(steps[node], 0) * cluster_.setup().plan.work[0] / (kGust / kTickLength);
       if (has_tight_hosts) taken = std::min(taken + taken_under(load, tightness[node]), 0.6);
       // A host takes less from a guest that seldom wants to run.
-      blow(world(), node, taken / (load > 0 ? 1 : is_crowded ? 4 : 2), is_crowded || has_tight_hosts ? 1 : 0.25);
+      blow(world(), node,
+           taken / (load > 0     ? 1
+                    : is_crowded ? 4
+                                 : 2),
+           is_crowded || has_tight_hosts ? 1 : 0.25);
       if (!has_long_hops && !has_tight_hosts) continue;
       // On shared machines, each tenth that is stolen beyond the first adds a ms.
       const Nanos lag = static_cast<Nanos>(std::max(taken - 0.1, 0.0) * 10 * kMillisecond) +
@@ -166,10 +172,10 @@ void Trial::ride_out_weather() {
   cluster_.tally().counts[title + ": copies moved"] += moves;
   cluster_.tally().times[title + ": longest spell"].push_back(spells.longest * kTickLength);
   cluster_.tally().times[title + ": worst lateness"].push_back(stopwatch.worst_lateness(from, to).first);
-  if (has_long_hops || has_tight_hosts) { fmt::print("RESULT load {:.2f} late {} longest {} moves {}\n", cluster_.setup().plan.work[0], spells.late, spells.longest, moves); return; }
   // Where no machine is better than another, there is nothing to be gained.
   const bool is_even = kind == "calm" || kind == "all bad";
-  require(moves <= (is_even ? 0 : is_crowded ? 3 * at_first : at_first), "{}: {} copies moved", title, moves);
+  const int most_moves_of_each = is_even ? 0 : is_crowded || has_long_hops ? 3 : has_tight_hosts ? 2 : 1;
+  require(moves <= most_moves_of_each * at_first, "{}: {} copies moved", title, moves);
   require(kind != "calm" || spells.late == 0, "{}: {} ticks were late", title, spells.late);
   require(is_even || spells.longest <= kLongestSpell, "{}: {} ticks in a row were late", title,
           spells.longest);

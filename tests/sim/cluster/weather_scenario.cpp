@@ -66,9 +66,10 @@ Scenario weather_scenario(std::uint64_t seed) {
   const double load = has_tight_hosts ? 0.33 : is_full ? 0.65 : 0.45;
   const NodeId pairs = has_cut_loops ? 7 : kPairsInWeather;
   Scenario scenario{
-      .name = has_tight_hosts ? "tight hosts" : has_cut_loops ? "long hops"
-              : is_crowded  ? "crowded"
-                            : kWeathers[seed % kWeathers.size()],
+      .name = has_tight_hosts ? "tight hosts"
+              : has_cut_loops ? "long hops"
+              : is_crowded    ? "crowded"
+                              : kWeathers[seed % kWeathers.size()],
       .model_file = brain_with_short_loops(random, pairs * kModulesOnANode,
                                            has_cut_loops ? are_tied_across_nodes : are_tied_within_a_node)};
   Setup setup{.id = random.next() | RunId{1} << 63U,

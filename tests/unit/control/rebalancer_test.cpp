@@ -400,7 +400,7 @@ struct PlannedCutTest : RebalancerTest {
 TEST_F(PlannedCutTest, ItIsMadeWholeOnceRoundTripsAreLongAndStaysSo) {
   EXPECT_THAT(play(30 * kSecond), IsEmpty());
   set_round_trips(3 * kMillisecond);
-  EXPECT_THAT(moves_in(3 * kSecond), ElementsAre(HasSubstr("too little time"), HasSubstr("too little time")));
+  EXPECT_THAT(moves_in(3 * kSecond), ::testing::Each(HasSubstr("too little time")));
   for (const std::size_t slot : {0, 1})
     EXPECT_EQ(context.placement.computer(0, slot), context.placement.computer(1, slot));
   set_round_trips(kMillisecond);
