@@ -162,11 +162,58 @@ The others reached none of three machines in time, and at the median had left th
 
 An unpaced run weighed parts only by their share of its time, which has no floor. Once a busy machine's trial put the module at 0.02 ms a tick, two parts were "a tenth faster". No tick under 0.1 ms, the cost of one waking, is cut now.
 
+## The third policy: move less, and mind the cut loops
+
+### What real runs showed
+
+| the full `lab` on 36 machines, one run each | late, % | |
+|---|---|---|
+| Zen 4, calm | 1.0 | 70% of them on one cut loop. Its copies wandered among middling spares, while slack modules were given the room on the best machines |
+| Zen 5, the second policy | 0.14; **20.5** | the second had 90 moves in 50 s |
+| Zen 5, `--stay` | 0.056 | |
+
+Lost time depends on the load. A machine that showed 1 to 6% at a third of a load showed 17 to 25% at two thirds. The controller left machines that lost 18% while their copies were on time, and packed the groups onto the best busy ones. Those then turned bad, with six or seven modules to move.
+The model by which the second policy was chosen knew neither this nor what a move costs.
+
+### The changes
+
+| | |
+|---|---|
+| a floor | a machine is left only above a strain of 0.65, or 0.45 beside a shaky twin |
+| a goal's loss is that at its new load | so a middling spare beats packing a good machine |
+| sensitivity | stalls count by what the copies' tightest cut loop has to spare at the measured round trip |
+| joining and seating | a cut short loop is made whole whoever cut it, or gets a good machine that slack copies vacate |
+
+In `myelin_sim --mode weather`, late ticks of 30,000. Seeds from 2,000 on have a plan with two cut loops and uneven, changing round trips. The other ten up to 2,015 had at most 30 with either of the first two:
+
+| seed | the second policy | with the last two changes | with all four |
+|---|---|---|---|
+| 2003, much of it from the start | 1,809 | 1,328 | F2003 |
+| 2004 | 6,502 | 170 | F2004 |
+| 2006 | 10,465 | 0 | F2006 |
+| 2010 | 2,034 | **3,809** | F2010 |
+| 2014 | 7,923 | 204 | F2014 |
+| 2015 | 4,164 | 0 | F2015 |
+
+The rules were written after reading the logs of the first three. In seed 2010, four of 19 machines lose a third to a half of their time at once, beside others with long round trips. The gate runs seed 2006, and not every seed meets its marks.
+
+Seeds from 3,000 on have hosts that take more from a busier guest. Without the first two changes, four seeds moved 12, 112, 69 and 36 copies, and with them 3, 27, 33 and 18. The former had 0, 141, 71 and 8 late ticks outside the start's spell, and the latter none.
+So the simulation shows the churn, but not the collapse.
+
+### A machine that was too slow to be seen
+
+In `--mode series --seed 1`, a node became ten times slower and got no move. It was no matter of guests. All its copies gave way to their twins at once, and the gauge left such copies out, so the machine kept its old figures.
+Their cost now counts, and their lag still does not. Two copies compute again after 0.6 s, and not 4.7.
+
+### Levers
+
+`ignore_twins`, `trust_twins`, `no_groups` and `anchors` are gone. The last commit with them is 1345b38b. None was ever shown to gain or lose: `no_groups` ran for 192 s in which no tick was late, and the others never ran on separate machines.
+The floor does the work of the first two, and the seating of cut loops that of the last. `stay_put` showed nothing in a run as calm, and stays, since whether moving gains at all is still the open question.
+
 ## Next
 
-0. With seed 1 of `--mode series`, a node that turned slow while all its copies were guests got no move for 10 s, and why is not known. Guests now get the verdict too, with which that seed passes.
-1. Run five seeds of `bad_weather.py` in turn with 0.3.0. Then run the default at full size, and the levers `trust_twins`, `anchors` and `no_groups`. Delete those that lose.
-2. A loop that the plan itself cuts is not healed, and the plan's share of spares has never been varied on real machines.
+1. The floor and the slope are read off two runs' logs. Vary them at full size, in turn with `--stay`, and run five seeds of `bad_weather.py`.
+2. The plan's share of spares has never been varied on real machines.
 3. A machine that is too slow to compute could have a seat, which would free three spares.
 4. Which machines turn bad together is known only within a run.
 5. An unpaced run's record [still trails](bugs/21.1-unpaced-record-trails.md).

@@ -11,7 +11,6 @@ std::span<const std::string_view> levers() {
       "nothing",
       // The controller's. See docs/internals/controller.md.
       "stay_put",    // no move begins for a machine's sake
-      "seats_stay",  // the input log takes no notice of lost time
       // The tick path's.
       "relays",  // long links go through relays if the plan says that they do not, and the other way round
       "sides",   // likewise, a node hears only its own side

@@ -7,8 +7,7 @@ constexpr double kLossOfABadSeat = 0.15;
 
 bool is_sensing(const RunContext& context) {
   const Blueprint& run = *context.run;
-  return run.options.paced && !run.model.sensors.empty() && context.running() && !context.far_behind() &&
-         !run.options.arms.pulls("seats_stay", context.progress.saved);
+  return run.options.paced && !run.model.sensors.empty() && context.running() && !context.far_behind();
 }
 
 // The log's work takes from the threads of a machine that computes, and an idle one shows less than it has.

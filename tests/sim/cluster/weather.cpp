@@ -105,7 +105,7 @@ void Trial::ride_out_weather() {
   Stopwatch stopwatch(cluster_);
   std::map<std::pair<ModuleId, NodeId>, Nanos> last_steps;
   std::int64_t copies_begun = 0;
-  std::vector<int> steps(cluster_.nodes());  // in this gust
+  std::vector<int> steps(cluster_.nodes());  // since the last gust began
   cluster_.on_step = [&](const Cluster::Step& step, TickOutput&) {
     stopwatch.see(step);
     ++steps[step.node];
@@ -113,7 +113,7 @@ void Trial::ride_out_weather() {
     copies_begun += is_new || step.finished > std::exchange(last->second, step.finished) + kSecond ? 1 : 0;
   };
   add_user<Reader>(std::vector{kLogStream});
-  await_ticks(has_long_hops || has_tight_hosts ? 3000 : 1000);  // their slow wires make the start late
+  await_ticks(1000);
   stopwatch.origin = cluster_.history().start_of(0, cluster_.progress().clock);
   const Tick from = cluster_.progress().saved;
   const std::int64_t at_first = copies_begun;
@@ -139,7 +139,7 @@ void Trial::ride_out_weather() {
     for (NodeId node = 0; node < cluster_.nodes(); ++node) {
       double taken = stolen[node % stolen.size()];
       const double load =
-          std::exchange(steps[node], 0) * cluster_.setup().plan.work[0] / (kGust / kTickLength);
+          std::exchange(steps[node], 0) * cluster_.setup().plan.work[0] / static_cast<double>(time == 0 ? from : kGust / kTickLength);
       if (has_tight_hosts) taken = std::min(taken + taken_under(load, tightness[node]), 0.6);
       // A host takes less from a guest that seldom wants to run.
       blow(world(), node,
