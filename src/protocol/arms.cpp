@@ -10,7 +10,7 @@ std::span<const std::string_view> levers() {
   static constexpr auto kLevers = std::to_array<std::string_view>({
       "nothing",
       // The controller's. See docs/internals/controller.md.
-      "stay_put",    // no move begins for a machine's sake
+      "stay_put",  // no move begins for a machine's sake
       // The tick path's.
       "relays",  // long links go through relays if the plan says that they do not, and the other way round
       "sides",   // likewise, a node hears only its own side

@@ -138,8 +138,8 @@ void Trial::ride_out_weather() {
     }
     for (NodeId node = 0; node < cluster_.nodes(); ++node) {
       double taken = stolen[node % stolen.size()];
-      const double load =
-          std::exchange(steps[node], 0) * cluster_.setup().plan.work[0] / static_cast<double>(time == 0 ? from : kGust / kTickLength);
+      const double load = std::exchange(steps[node], 0) * cluster_.setup().plan.work[0] /
+                          static_cast<double>(time == 0 ? from : kGust / kTickLength);
       if (has_tight_hosts) taken = std::min(taken + taken_under(load, tightness[node]), 0.6);
       // A host takes less from a guest that seldom wants to run.
       blow(world(), node,
