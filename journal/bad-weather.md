@@ -186,33 +186,46 @@ The model by which the second policy was chosen knew neither this nor what a mov
 
 In `myelin_sim --mode weather`, late ticks of 30,000. Seeds from 2,000 on have a plan with two cut loops and uneven, changing round trips. The other ten up to 2,015 had at most 30 with either of the first two:
 
-| seed | the second policy | with the last two changes | with all four |
+| seed | the second policy | with the last two changes | with all four, counted from 2 s later |
 |---|---|---|---|
-| 2003, much of it from the start | 1,809 | 1,328 | F2003 |
-| 2004 | 6,502 | 170 | F2004 |
-| 2006 | 10,465 | 0 | F2006 |
-| 2010 | 2,034 | **3,809** | F2010 |
-| 2014 | 7,923 | 204 | F2014 |
-| 2015 | 4,164 | 0 | F2015 |
+| 2003, much of it from the start | 1,809 | 1,328 | 0 |
+| 2004 | 6,502 | 170 |  |
+| 2006 | 10,465 | 0 | 0 |
+| 2010 | 2,034 | **3,809** | 532 |
+| 2014 | 7,923 | 204 | 1,326 |
+| 2015 | 4,164 | 0 | 0 |
 
 The rules were written after reading the logs of the first three. In seed 2010, four of 19 machines lose a third to a half of their time at once, beside others with long round trips. The gate runs seed 2006, and not every seed meets its marks.
 
-Seeds from 3,000 on have hosts that take more from a busier guest. Without the first two changes, four seeds moved 12, 112, 69 and 36 copies, and with them 3, 27, 33 and 18. The former had 0, 141, 71 and 8 late ticks outside the start's spell, and the latter none.
-So the simulation shows the churn, but not the collapse.
+Seeds from 3,000 on have hosts that take more from a busier guest. Without the first two changes, four seeds moved 12, 112, 69 and 36 copies, and with them 3, 27, 33 and 18.
+A fault in that weather's first gust made about 350 ticks late in each. Beyond those the former had 0, 141, 71 and 8, and the latter none. So the simulation shows the churn, but not the collapse.
+
+On the 36 Zen 5 machines, in rougher weather than above, whole runs of 70 s in this order. The program was from just before spares were charged for their load, and slack copies' delay then counted half:
+
+| | late, % | worst, ms | moves |
+|---|---|---|---|
+| the third policy | 0.77 | 53 | 75 |
+| `--stay` | 6.5 | 60 | |
+| the third policy | 0.64 | 23 | 100 |
+| with a floor of 0.9 | 1.9 | 30 | 32 |
+| `--stay` | 18.0 | 798 | |
+| with a floor of 0.9 | 1.3 | 103 | 28 |
+
+The second policy did not run in turn with these.
 
 ### A machine that was too slow to be seen
 
 In `--mode series --seed 1`, a node became ten times slower and got no move. It was no matter of guests. All its copies gave way to their twins at once, and the gauge left such copies out, so the machine kept its old figures.
-Their cost now counts, and their lag still does not. Two copies compute again after 0.6 s, and not 4.7.
+Their cost now counts if it is over three times a punctual twin's. Counting it always had two copies computing again after 0.6 s, and not 4.7, but made sound machines seem slow after a burst.
 
 ### Levers
 
-`ignore_twins`, `trust_twins`, `no_groups` and `anchors` are gone. The last commit with them is 1345b38b. None was ever shown to gain or lose: `no_groups` ran for 192 s in which no tick was late, and the others never ran on separate machines.
-The floor does the work of the first two, and the seating of cut loops that of the last. `stay_put` showed nothing in a run as calm, and stays, since whether moving gains at all is still the open question.
+`ignore_twins`, `trust_twins`, `no_groups`, `anchors` and `seats_stay` are gone. The last commit with them is 1345b38b. None was ever shown to gain or lose: `no_groups` and `seats_stay` ran for 192 s in which no tick was late, and the others never ran on separate machines.
+The floor does the work of the first two, and the seating of cut loops that of `anchors`. `stay_put` showed nothing in a run as calm, and stays as the one way to switch moves within a run.
 
 ## Next
 
-1. The floor and the slope are read off two runs' logs. Vary them at full size, in turn with `--stay`, and run five seeds of `bad_weather.py`.
+1. The floor and the slope are read off two runs' logs. Try a lower floor and other slopes at full size, and run five seeds of `bad_weather.py`.
 2. The plan's share of spares has never been varied on real machines.
 3. A machine that is too slow to compute could have a seat, which would free three spares.
 4. Which machines turn bad together is known only within a run.

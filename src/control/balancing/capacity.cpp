@@ -103,7 +103,7 @@ void CapacityGauge::see_module(const RunContext& context, const FailureDetector&
   });
   if (copies.size() != 2) return;
   // One that gives way is behind on purpose, and in a burst at other ticks. But on a very slow machine all do
-  // so, and a far greater cost must show that.
+  // so, and a far greater cost beside a punctual twin must show that.
   constexpr Nanos kFarGreater = 3;
   const bool gives_way = copies[0].second->follows || copies[1].second->follows;
   for (const std::size_t side : {0, 1}) {
@@ -115,7 +115,7 @@ void CapacityGauge::see_module(const RunContext& context, const FailureDetector&
         !gives_way &&
         detector.lag(module, node).value_or(0) > (twin_lag > 0 ? twin_lag + 2 * kBlockTicks : lead) &&
         detector.meter(node).service_ms() > kNotableContrast * detector.meter(other).service_ms();
-    if (gives_way && own->tick_cost < kFarGreater * twin->tick_cost) continue;
+    if (gives_way && (twin_lag > 0 || own->tick_cost < kFarGreater * twin->tick_cost)) continue;
     const auto [fewer, more] = std::minmax(own->tick_events, twin->tick_events);
     if (static_cast<double>(more) > kNotableContrast * static_cast<double>(fewer + 1) ||
         std::max(machines_[node].lost.instant(), machines_[other].lost.instant()) > kLittleLost)
