@@ -24,7 +24,7 @@ from local_cluster import LocalCluster
 from many_nodes import ENDLESS, SENSOR, ring, slow_the_clock
 from program import BenchmarkError, Process, Program, add_program_option, count, machine
 
-WATCH_S = 5
+WATCH_S = 8
 PATIENCE_S = 60
 
 
@@ -121,7 +121,7 @@ def main() -> None:
     parser.add_argument("--age", type=count, default=10_000, help="the saved ticks before the loss")
     parser.add_argument("--seeds", type=count, nargs="+", default=[1, 2, 3], help="one for each draw")
     parser.add_argument("--slower", type=count, default=1, help="the clock's divisor")
-    parser.add_argument("--verify", action="store_true", help="also wait until the record is whole again")
+    parser.add_argument("--no-verify", dest="verify", action="store_false", help="do not wait for the refill")
     add_program_option(parser)
     options = parser.parse_args()
     if options.nodes < 10 or options.nodes % 2:

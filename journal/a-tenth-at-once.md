@@ -34,7 +34,7 @@ After a whole outage, reserves were dropped while the run prepared, and were not
 | draw 2: none does | 2.4 s. Twenty others were taken for failed, for reasons that were not kept. That is about the most that may be too slow |
 
 The last two had their disks in memory, on 32 cores with a load of 140 to 350, and are by the slowed clock. A third draw was cut off before it began, for that load, as was one with `--slower 6` on a real disk.
-The output of a series with `--slower 2` on an idle machine was lost. So the goal is shown for two draws of tiny modules, and not by the real clock. Neither waited for the refill.
+The output of a series with `--slower 2` on an idle machine was lost. So the goal is shown for two draws of tiny modules, and not by the real clock. Neither waited for the refill, and both were watched for only 5 s after the loss.
 
 ## Next
 
