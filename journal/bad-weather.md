@@ -189,7 +189,7 @@ In `myelin_sim --mode weather`, late ticks of 30,000. Seeds from 2,000 on have a
 | seed | the second policy | with the last two changes | with all four, counted from 2 s later |
 |---|---|---|---|
 | 2003, much of it from the start | 1,809 | 1,328 | 0 |
-| 2004 | 6,502 | 170 |  |
+| 2004 | 6,502 | 170 | 1,016, counted from the start |
 | 2006 | 10,465 | 0 | 0 |
 | 2010 | 2,034 | **3,809** | 532 |
 | 2014 | 7,923 | 204 | 1,326 |
@@ -217,6 +217,7 @@ The second policy did not run in turn with these.
 
 In `--mode series --seed 1`, a node became ten times slower and got no move. It was no matter of guests. All its copies gave way to their twins at once, and the gauge left such copies out, so the machine kept its old figures.
 Their cost now counts if it is over three times a punctual twin's. Counting it always had two copies computing again after 0.6 s, and not 4.7, but made sound machines seem slow after a burst.
+With the rule as it is, that seed has other faults. Its slowest of four slowed nodes took 3.35 s, and why is not known.
 
 ### Levers
 
@@ -229,4 +230,5 @@ The floor does the work of the first two, and the seating of cut loops that of `
 2. The plan's share of spares has never been varied on real machines.
 3. A machine that is too slow to compute could have a seat, which would free three spares.
 4. Which machines turn bad together is known only within a run.
-5. An unpaced run's record [still trails](bugs/21.1-unpaced-record-trails.md).
+5. With an earlier form of the weather, seed 2004 ended with a module log that a node had kept for 16,544 ticks. That looks like [the one that a guest kept](head-starts.md#what-is-open), and was not followed up.
+6. An unpaced run's record [still trails](bugs/21.1-unpaced-record-trails.md).
