@@ -158,8 +158,11 @@ TEST(Turns, TwinsSendFewerMessagesAndSeldomAtTheSameTick) {
       continue;
     ++lines;
     // Two thirds of the reach at a time would take a third more, or over.
-    for (const NodeId from : senders)
-      EXPECT_LT((run.messages[{from, to}]), 1.2 * kTicks / (link.reach - 1)) << id;
+    for (const NodeId from : senders) {
+      const int sent = run.messages[{from, to}];
+      EXPECT_GE(sent, kTicks / (link.reach - 1) - 3) << id;
+      EXPECT_LT(sent, 1.2 * kTicks / (link.reach - 1)) << id;
+    }
     std::vector<Tick> shared;
     std::ranges::set_intersection(run.ends[{id, senders[0], to}], run.ends[{id, senders[1], to}],
                                   std::back_inserter(shared));
