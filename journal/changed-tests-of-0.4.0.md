@@ -149,3 +149,44 @@ The same model then changed these, so they need another's check:
 | `--many-runs`, and four tests in `regressions/input_log` | Their operator names a halted run's lost member with `--without`, since [no file gives it up](old-disks-and-old-files.md#no-file-gives-a-member-up). Two of the four also assert the refusal before that |
 | `ABackupThatWasResumedReplacesNoOtherLog` | It is `ResumedBackups.ReplaceNoOtherLog`, with the same steps |
 | `slow_verdict_keeps_two_zones_apart_beside_a_cut_link` | Its set-up pauses a node for 120 ms and not 300: see [the gate](the-gate.md#the-slow-verdict-that-never-came). Its cut and its verdict are the same |
+
+## A check from 3db8ecda to cde4f360
+
+A model that wrote none of these changes read every changed test and benchmark. `spec/` is unchanged, and no seed has left `ctest`.
+
+| weaker | why | what was done |
+|---|---|---|
+| `ALittleLostTime…`, now `SomeLostTime…` | A machine that loses 8% beside a twin at 15% had to be left, and now one at 18%. That nothing moves while the twin is sound is stricter | Left, since the controller fails the old test. Its [floor](bad-weather.md#the-third-policy-move-less-and-mind-the-cut-loops) is meant, and the manual says so. But the two policies never ran in turn on real machines |
+| `CopiesThatHaveJustMoved…` | 35% and 16% are lost, for 30% and 10% | The same |
+| `ANodeWithALongRoundTrip…` | 3 s for 2, and no reason is given | Left, since the move now takes 2.6 s. The other 38 old tests of the file pass unchanged |
+| `Turns.TwinsSendFewerMessages…` | After a failure, its mark went from 3 messages either way to a fifth more, and lost its lower bound | The lower bound is back. The upper one was wrong, since other links to the same node add messages, up to 17% here. By arithmetic, batches without turns still fail it |
+| `lost_tenth.py` | It watched 5 s for 8, and waited for the refill only on request | Both are as they were, with `--no-verify`. The figures for 400 nodes are from the weaker form, and say so |
+
+| other change | verdict |
+|---|---|
+| The four tests in `regressions/input_log`, and `--many-runs` | As strict about data, after a step that the changelog names. Two also assert the refusal. `--without` names only the machine that was lost |
+| `settle_missed_member`, `settle_retirements` | Stricter: a `stop` is now judged, and a needless wait fails |
+| `slow_verdict_keeps_two_zones_apart…` | As strict. The pause is only its set-up, with the same share of the time, and the verdict is still required. The lost verdicts were mended in the product, with a unit test |
+| `Audit::check_pruned` | Looser only for a holder that was released within the longest reach of the last save, which must keep that tail. The caps still hold |
+| `--mode lost-pair` | Stricter: 5 s for 10 |
+| `ResumedBackups`, `dense_test.cpp`, `placement_test.cpp`, `cadence_test.cpp`, the old weathers | The same steps and marks, with additions |
+| `FuzzDecoders.Spikes` | Half of its inputs now have the new coding |
+| The refusals in `refusal_test.cpp` and `test_scattered.py` | What they refused is now a feature, and each has another slip in its place |
+| The five cases that left `open.txt` | Stricter, and their scripts are unchanged |
+| The other unit tests and benchmarks | They follow a signature, or add cases |
+
+Two new tests promise less than they seem to:
+- `sim.long_hops` runs one chosen seed. Seed 2014 has had 1,326 late ticks against the mark of 600.
+- `camera_flood_kills_all_three_members` needs no frame to be accepted. Here 17 of 1,000 were.
+
+These ran on 45627440, at loads of about 35 to 60. The five closed cases, the slow verdict and the flood held in one run each.
+`JOBS=3 BUSY=0 tools/admit.sh` passed 50 of 50 for the three local tests of `test_shared_chunks.py`, for `test_pynn_economy.py`, and for the rewritten `test_a_halted_run_has_a_leader_again…`.
+The other three changed tests of `regressions/input_log`, and `myelin_sim`, were not run.
+
+| weaker promise | where it is said |
+|---|---|
+| A punctual large sample can be refused as late | Now in the promises' limits, and as an upgrade step |
+| Damage to a shared chunk strikes a fork and its parent | The same |
+| A wide sensor takes 90 to 250 MB on each member, or the run is refused | Now an upgrade step |
+| No cluster file gives up a member of a halted run | It had its upgrade step |
+| A machine is left once it loses about a fifth of its time, and not a tenth. A reserve's state may be 12,000 ticks old, and not about 4,000 | In the manual. 0.3.0 promised neither |
