@@ -59,6 +59,18 @@ The branch `tried-steps-variants` switches these between ticks of one run, so al
 On paper only: a whole area for a tick at a time, which needs rollbacks for the 0.3% of events that cross between areas within 1 ms; one array for both signs of input, which could not be split when a time constant is set;
 two steps of the cells in one loop, whose four arrays of sums would leave the second-level cache.
 
+## Against 12b0619e
+
+Real runs of 740f7ebf took turns with it on a Zen 3 whose host kept the cores waiting for 38 to 112 core-seconds in each turn, so they settle neither goal. Repeat them on a quiet host.
+
+| s a second | 12b0619e | now |
+|---|---|---|
+| microcircuit, 28 threads, six runs | 1.32 (1.11 to 1.54) | 1.28 (0.81 to 1.67) |
+| multi-area, its first 640 ms on 31 threads | 23.9, 22.3, 21.3 | 14.4, 22.9, 11.8 |
+| core-seconds of waiting in those turns | 109, 112, 90 | 74, 107, 38 |
+
+Of eight whole runs of the survey there, six took 0.89 to 1.01 of the time. 83,000 cells on three threads took 1.14 (1.13 to 1.17), and 5,300 at 0.1 ms on two 1.43 (1.00 to 1.45). Neither has been explained.
+
 ## Models that are slower than in 12b0619e
 
 `benchmarks/engine/compare_builds.py --together --turns 1` on a busy Zen 5 with `avx2-vaes`. The median of 101 models was 0.99, before the last changes above. After those, these were still over 1.05:
