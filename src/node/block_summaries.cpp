@@ -35,13 +35,15 @@ BlockSummary summarize(const RunContext& context, const Block& block, Tick from,
 
 }  // namespace
 
+std::size_t few_summaries(const Setup& run) {
+  return std::max<std::size_t>(kLateSummariesOfAllModules / run.model.part_count(), kLeastLateSummaries);
+}
+
 std::vector<BlockSummary> summarize_unsaved(const RunContext& context, const Tail& tail, Tick durable,
                                             const SavingRhythm& rhythm, std::size_t most) {
   most =
       std::min(most, context.run->options.paced ? paced_summaries(rhythm, context.now) : kUnpacedSummaries);
-  if (context.far_behind())
-    most = std::min(most, std::max<std::size_t>(kLateSummariesOfAllModules / context.run->model.part_count(),
-                                                kLeastLateSummaries));
+  if (context.far_behind()) most = std::min(most, few_summaries(*context.run));
   const Tick stop = std::min(durable, saving_end(context.run->options, context.progress));
   std::vector<BlockSummary> summaries;
   for (Tick from = std::max(context.progress.saved, tail.base()); from < stop && summaries.size() < most;

@@ -5,6 +5,7 @@
 
 #include "base/overloaded.h"
 #include "control/repair/lodging.h"
+#include "node/block_summaries.h"
 #include "node/state_turns.h"
 #include "store/inherited_blocks.h"
 #include "store/layout.h"
@@ -336,7 +337,9 @@ std::string Participant::trouble() const {
 
 void Participant::report() {
   constexpr std::size_t kBlocksInAReport = 8192;
-  const std::size_t most_blocks = kBlocksInAReport / std::max<std::size_t>(copies_.size(), 1);
+  std::size_t most_blocks = kBlocksInAReport / std::max<std::size_t>(copies_.size(), 1);
+  // Outages pass for a slow rhythm of saving, and the long reports that suit one would cause the next outage.
+  if (reporter_.lacked_leader_of_late()) most_blocks = std::min(most_blocks, few_summaries(*context_.run));
   msg::Report report{.trouble = trouble()};
   for (const auto& [module, copy] : copies_) {
     if (copy.held()) report.copies.push_back(copy.report(most_blocks));

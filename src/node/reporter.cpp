@@ -20,6 +20,8 @@ constexpr Nanos kPatienceForEachRelay = 100 * kMillisecond;
 constexpr Nanos kTimeToOpen = kSecond;
 // Long enough for the leader to miss a dead relay and name another.
 constexpr Nanos kShunTime = 3 * kSecond;
+// The members of a large run need their time for the election. They do not miss a node so soon.
+constexpr Nanos kRestWithoutLeader = 5 * kReportGap;
 constexpr std::int64_t kReportsForMemory = 16;
 constexpr std::size_t kMostBacklog = 64 << 10;
 
@@ -42,6 +44,12 @@ Reporter::Reporter(RunContext& context, const TickPort& port, bool founding)
   if (is_large(*context.run)) patience_ = std::max(patience_, kShunTime / 2);
 }
 
+bool Reporter::hears_no_leader() const {
+  const bool preparing = context_.progress.phase == Phase::kPreparing;
+  return context_.now > heard_ + (preparing ? kTimeOutWhilePreparing : kFailureTimeOut) +
+                            link_allowance(context_.run->options, preparing);
+}
+
 void Reporter::notice_break() {
   if (context_.now > std::exchange(looked_, context_.now) + kSuspicionTime) woke_ = context_.now;
   if (context_.now > heard_ + kLongBreak) context_.lose_leader();
@@ -60,6 +68,7 @@ std::optional<msg::Notice> Reporter::receive(NodeId from, msg::Bulletin& bulleti
   }
   if (!stale) {
     newest_entries_ = bulletin.progress.entries;
+    if (hears_no_leader()) astray_until_ = context_.now + kShunTime + kSecond;
     heard_ = context_.now;
     leader_ = bulletin.leader;
     context_.hear_leader(bulletin.members);
@@ -218,6 +227,7 @@ bool Reporter::due(Tick synced) {
   pressing_ =
       synced_ != reported_synced_ || (progress.phase == Phase::kPreparing && !is_large(*context_.run));
   if (!context_.reached(reported_ + rest_)) return false;
+  if (is_large(*context_.run) && hears_no_leader()) return context_.reached(reported_ + kRestWithoutLeader);
   if (!inviters_.empty() && context_.running()) return true;
   // A robot may be waiting. A summary begins at the saved mark, which can move within its block.
   const bool step_synced =
@@ -283,11 +293,8 @@ void Reporter::send(msg::Report report) {
   report.failing = context_.failing;
   links_.probe();
   report.unreached = links_.unreached();
-  const bool preparing = context_.progress.phase == Phase::kPreparing;
-  const Nanos time_out = (preparing ? kTimeOutWhilePreparing : kFailureTimeOut) +
-                         link_allowance(context_.run->options, preparing);
   // A disk's trouble goes first: it may be why no leader is heard.
-  if (report.trouble.empty() && context_.now > heard_ + time_out) report.trouble = msg::kHearsNoLeader;
+  if (report.trouble.empty() && hears_no_leader()) report.trouble = msg::kHearsNoLeader;
 
   const NodeId relay = choose_relay();
   msg::Reports reports{.synced = synced_};

@@ -34,6 +34,8 @@ class Reporter {
   // The leader has answered this process, so the placement is not one from an old disk.
   bool informed() const { return informed_; }
   NodeId leader() const { return leader_; }
+  // Then all nodes may be reporting to the members themselves, and not through relays.
+  bool lacked_leader_of_late() const { return hears_no_leader() || context_.now < astray_until_; }
   LinkWatch& links() { return links_; }
 
  private:
@@ -42,6 +44,7 @@ class Reporter {
     Nanos heard;
   };
 
+  bool hears_no_leader() const;
   void notice_break();
   void set_clock(NodeId from, const msg::Bulletin& bulletin);
   void take(const msg::Notice& notice);
@@ -62,6 +65,7 @@ class Reporter {
   NodeId leader_ = kNoNode;
   std::int64_t newest_entries_ = 0;  // of any bulletin
   Nanos heard_;
+  Nanos astray_until_ = INT64_MIN;  // after an outage of the leader
   Nanos transit_ = 0;
   Nanos usual_transit_ = 0;
   Nanos looked_ = context_.now;

@@ -133,5 +133,40 @@ TEST(ManyStalled, WhileOthersComeBackFromStallsATenthGetsLongerToAnswer) {
   EXPECT_FALSE(run.world.run_until(any_silent, kSecond));
 }
 
+// Two outages once made every node name 128 blocks to all members, which kept real ones from electing a
+// leader.
+TEST(NoLeader, MembersAreSparedHoweverOftenTheyLoseEachOther) {
+  LargeRun run(true);
+  const std::vector<NodeId>& members = run.setup->plan.members;
+  for (NodeId node = 0; node < 2 * kRingModules; ++node) run.world[node].speed.compute = 1200 * kMicrosecond;
+  // For a second, to and from a member.
+  const auto expect_at_most = [&](std::int64_t messages, std::int64_t megabytes) {
+    constexpr std::int64_t kSharesOfASecond = 2;
+    std::ranges::fill(run.traffic, Traffic());
+    run.world.run_for(kSecond / kSharesOfASecond);
+    const Traffic& traffic = run.traffic[members[0]];
+    fmt::print("{} messages and {} bytes a second\n", traffic.steering * kSharesOfASecond,
+               traffic.steering_bytes * kSharesOfASecond);
+    EXPECT_LE(traffic.steering * kSharesOfASecond, messages);
+    EXPECT_LE(traffic.steering_bytes * kSharesOfASecond, megabytes * 1'000'000);
+  };
+  for (int outage = 0; outage < 3; ++outage) {
+    for (const NodeId from : members) {
+      for (const NodeId to : members) {
+        if (from != to) run.world.network().cut(from, to);
+      }
+    }
+    run.world.run_for(3 * kSecond / 2);
+    expect_at_most(1500, 8);
+    // Each leader lasts for one move of the saved mark.
+    const Progress& progress = *static_cast<Node*>(run.world[0].actor())->progress();
+    const Tick saved = progress.saved;
+    run.world.network().mend_all();
+    ASSERT_TRUE(run.world.run_until([&] { return progress.saved > saved; }, 5 * kSecond));
+  }
+  expect_at_most(6000, 40);
+  EXPECT_TRUE(run.world.run_until([&] { return run.saved() > 5000; }, 5 * kSecond));
+}
+
 }  // namespace
 }  // namespace myelin::sim
