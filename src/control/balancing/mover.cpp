@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "control/repair/lodging.h"
+#include "control/reports/relay_tree.h"
 
 namespace myelin {
 namespace {
@@ -124,6 +125,8 @@ double Mover::drawbacks(const Copies& copies, NodeId to) const {
 bool Mover::may_begin_a_move() const { return restraint.moves_under_way < 2 + busy_.size() / 8; }
 
 bool Mover::may_relieve(NodeId node, NodeId from) const {
+  // The members of a large run have enough to do.
+  if (is_large(run) && std::ranges::count(context.members, node) > 0) return false;
   return node != from && may_take(node) && gauge[node].known && !gauge.share_cores(node, from);
 }
 

@@ -58,7 +58,8 @@ NodeId successor(const Mover& mover, const Copies& copies, NodeId from, double n
   for (NodeId to = 0; to < mover.run.nodes.size(); ++to) {
     if (!mover.may_relieve(to, from)) continue;
     const Situation there = mover.feared_on(to, copies);
-    if (!there.is_fit_to_relieve(here)) continue;
+    // However little it loses, they could not keep pace there.
+    if (!there.is_fit_to_relieve(here) || there.load > std::max(here.load, 1.0)) continue;
     const double harm = (there.strain() - mover.feared_on(to, {}).strain()) *
                         static_cast<double>(mover.residents(to).size()) / static_cast<double>(copies.size());
     const double gain = here.strain() - there.strain() - harm;

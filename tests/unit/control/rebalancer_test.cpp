@@ -297,6 +297,13 @@ TEST_F(SlowSparesAndAShortLoopTest, TheLoopIsNotCut) {
   EXPECT_THAT(moves_in(kLongEnough), IsEmpty());
 }
 
+TEST_F(SlowSparesAndAShortLoopTest, NoneGetsMoreThanItsThreadsCanCompute) {
+  work = {0.22, 0.22};
+  play(kLongEnough);
+  machines[0].stolen = 0.7;
+  EXPECT_THAT(moves_in(2 * kSecond), IsEmpty());
+}
+
 class ScatteredCopiesTest : public RebalancerTest {
  protected:
   explicit ScatteredCopiesTest(Tick delay = 10)
