@@ -64,7 +64,14 @@ class Connection:
         /,
     ) -> Receipt: ...
     def set_course(
-        self, group: str, neurons: NDArray[np.int64] | None, tick: float, name: str, later: list[int], values: NDArray[np.float64], /
+        self,
+        group: str,
+        neurons: NDArray[np.int64] | None,
+        tick: float,
+        name: str,
+        later: list[int],
+        values: NDArray[np.float64],
+        /,
     ) -> Receipt: ...
     def set_projection(
         self,
@@ -141,7 +148,14 @@ class Trial:
         /,
     ) -> None: ...
     def set_course(
-        self, group: str, neurons: NDArray[np.int64] | None, tick: float, name: str, later: list[int], values: NDArray[np.float64], /
+        self,
+        group: str,
+        neurons: NDArray[np.int64] | None,
+        tick: float,
+        name: str,
+        later: list[int],
+        values: NDArray[np.float64],
+        /,
     ) -> None: ...
     def set_projection(
         self,
