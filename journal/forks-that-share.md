@@ -31,3 +31,7 @@ At 4 million ticks of smaller modules it took about 1.5 s. Half of that was read
 - A link for each chunk, and the new holders' usual check of their chunks in the background.
 - The input log. Its entries name the parent's nodes, and the ledger's state at a position needs all before it. It is 0.2% of `lab`'s bytes, but most of a small brain's with sensors.
 - Synapse lists. The run's folder has them twice inside its setup, so sharing them needs another format of that.
+
+## An id is no history
+
+At first a fork asked its homes to link whatever they had under the parent's id. A gathered copy has its original's id, and the original can be set back and go another way, so a fork of the copy got the wrong spikes. Now a node links only if the parent is read through that node's address, and only in the parent's generation, also if that is 0. Comparing the last chunk's digest would be stronger evidence, but a holder that came late or has offloaded lacks that chunk. It was not tried.

@@ -146,7 +146,8 @@ std::vector<std::uint8_t> share_chunks(Files& from, Files& to, RunId fork, const
   note_ancestors(to, fork, request.ancestors);
   const auto is_current = [&] {
     if (!from.exists(layout::record(request.parent, request.module))) return false;
-    if (request.generation == 0) return true;
+    // A gathered run's folders have none.
+    if (!from.exists(layout::setup(request.parent))) return request.generation == 0;
     const std::optional<Setup> setup = read_setup(from, request.parent);
     return setup && setup->generation == request.generation;
   };

@@ -210,6 +210,7 @@ class NamedDisk final : public NodeDisk {
       throw UnfitNode(error.what(), node_);
     }
   }
+  std::string address() const override { return disk_->address(); }
   std::launch launch() const override { return disk_->launch(); }
 
  private:

@@ -145,6 +145,7 @@ class RemoteDisk final : public NodeDisk, Actor {
     }
     return decode<archive::ForkAnswer>(answer);
   }
+  std::string address() const override { return fmt::format("{}:{}", node_.host, node_.port); }
 
  private:
   struct Turn {

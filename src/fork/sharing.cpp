@@ -46,10 +46,19 @@ class ModuleSharing {
     });
   }
 
+  // Only a disk that the parent is read from. On another, the parent's id may stand for another history: a
+  // gathered copy has the id of its original, which may since have been set back.
+  Linked link_through_node(NodeDisk& home) const {
+    archive::ShareChunks request = request_;
+    // The node still has to note the fork's ancestors.
+    if (std::ranges::count(parent_.disks, home.address(), &NodeDisk::address) == 0) request.to = request.from;
+    return home.call(fork_.id, request).linked;
+  }
+
   // On this machine any of the parent's folders will do, but each only once: one file is one copy.
   Linked link_on(NodeDisk& home) {
     Files* target = home.files();
-    if (target == nullptr) return home.call(fork_.id, request_).linked;
+    if (target == nullptr) return link_through_node(home);
     note_ancestors(*target, fork_.id, request_.ancestors);
     while (request_.from < request_.to && next_source_ < parent_.disks.size()) {
       Files* source = parent_.disks[next_source_++]->files();
