@@ -36,7 +36,7 @@ class Table(dict[str, Any]):
 
     def blamed_for(self, cause: str) -> InputError:
         names = "".join(
-            f' "{self[key]}"' if key == "name" else f' {key} "{self[key]}"'
+            f' "{self[key]}"' if key == "name" else f' {key} "{_shortened(self[key])}"'
             for key in ("name", "from", "to", "of")
             if isinstance(self.get(key), str)
         )
@@ -151,6 +151,11 @@ class ModelFiles:
         start, self._numbers = self._numbers, self._numbers + len(value.numbers)
         self._arrays.append(value)
         return {"file": self._arrays_name(), "range": [start, self._numbers]}
+
+
+def _shortened(group: str) -> str:
+    """A scattered group may list many thousands of cells."""
+    return re.sub(r"(\[\[(?:\d+ ){8})[\d ]+ (\d+\]\])$", r"\1... \2", group)
 
 
 def _is_tables(value: object) -> bool:

@@ -61,7 +61,9 @@ class Population:
         if not isinstance(self.neurons, range):
             return f"{self.name}[[{' '.join(map(str, self.neurons))}]]"
         stride = "" if self.neurons.step == 1 else f":{self.neurons.step}"
-        return f"{self.name}[{self.neurons.start}:{self.neurons.stop}{stride}]"
+        # The stop of a strided range may be past the population's end.
+        stop = self.neurons[-1] + 1 if self.neurons else self.neurons.stop
+        return f"{self.name}[{self.neurons.start}:{stop}{stride}]"
 
     def label(self, key: str) -> NDArray[Any]:
         """Of each of these cells. Their ids are the label "id"."""

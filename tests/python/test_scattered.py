@@ -206,3 +206,23 @@ def test_the_manuals_example(capsys):
     page = (REPOSITORY / "docs/guide/connectomes.md").read_text()
     exec(re.findall(r"```python\n(.*?)```", page, re.S)[0], {})
     assert capsys.readouterr().out == "[ True False] [7205, 7206, 7340]\n"
+
+
+@pytest.mark.parametrize("stride", [2, 3])
+def test_a_slice_of_a_strided_group_may_reach_the_populations_end(stride):
+    model = myelin.Model()
+    chosen = model.module("m").population("p", 300, "IF_curr_exp")[1::stride][50:]
+    model.probe(chosen)
+    myelin.check(model)
+    assert range(*map(int, str(chosen)[4:-1].split(":"))) == range(300)[1::stride][50:]
+
+
+def test_a_refusal_shortens_a_scattered_group():
+    model = myelin.Model()
+    chosen = model.module("m").population("p", 7000, "IF_curr_exp")[np.isin(np.arange(7000) % 7, (0, 3))]
+    model.project(chosen, chosen, myelin.one_to_one(), weight=1, delay=0.5)
+    with pytest.raises(
+        myelin.InputError, match=r'"m.p\[\[0 3 7 10 14 17 21 24 \.\.\. 6996\]\]": delay'
+    ) as refusal:
+        myelin.check(model)
+    assert len(str(refusal.value)) < 1000
