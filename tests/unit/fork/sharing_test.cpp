@@ -62,7 +62,7 @@ TEST_F(SharingTest, ANodeLinksNothingForARunWithThatIdElsewhere) {
 TEST_F(SharingTest, ANodeInALaterGenerationLinksNothing) {
   myelin::Setup later = parent;
   later.generation = 1;
-  write_setup(files(), parent.id, setup_file(later));
+  files().replace(layout::setup(parent.id), setup_file(later));
   EXPECT_FALSE(links_if_parent_is_at("node:1"));
 }
 
