@@ -36,7 +36,7 @@ def test_arrays_in_binary_give_the_spikes_of_those_in_text(cli, monkeypatch):
     model = drawn_model()
     assert model.save("binary.toml").stat().st_size < 2000
     assert len(np.load("binary-arrays.npy")) > 4 * SIZE
-    monkeypatch.setattr(_model_files, "_MOST_NUMBERS_IN_TEXT", 10**9)
+    monkeypatch.setattr(_model_files, "MOST_NUMBERS_IN_TEXT", 10**9)
     assert model.save("text.toml").stat().st_size > 10**6
     for name in ("binary", "text"):
         cli.run(f"{name}.toml", name, 50)
