@@ -187,6 +187,12 @@ class Comparison {
         projection = std::move(kept);
       }
       if (kinship_.projections[index]) continue;
+      // Spikes that are past its least delay are in the former rule's state, which no other rule can read.
+      if (projection.min_delay < projection.max_delay && carried_.tick > 0)
+        throw InputError(fmt::format(
+            "{} has several delays, so another rule would lose spikes that are under way on it: keep its "
+            "rule, and freeze it with --set-projection if it is to stop learning",
+            describe_projection(model_, index)));
       edit_.with_other_rule[index] = *origin;
       if (projection.plasticity)
         carried_.afresh.push_back("the traces of " + describe_projection(model_, index));

@@ -82,7 +82,7 @@ def test_a_reset_after_other_rules_gives_the_declared_weights(cli, connect):
         eye = model.module("eye").population("on", 50, "SpikeSourcePoisson", params={"rate": 40})
         cells = model.module("v1").population("cells", 20, "IF_curr_exp")
         model.synapse("own", on_pre="w += 0.001")
-        drawn = {"weight": myelin.uniform(0.1, 0.3), "delay": myelin.uniform(1, 3)}
+        drawn = {"weight": myelin.uniform(0.1, 0.3), "delay": 2.5}
         model.project(eye, cells, connect, **drawn, plasticity=rule)
         return model
 

@@ -45,7 +45,7 @@ def brain(*edits):
         plain,
         myelin.fixed_outdegree(20),
         weight=0.002,
-        delay=myelin.uniform(9, 30),
+        delay=9 if "one delay" in edits else myelin.uniform(9, 30),
         plasticity=plasticity,
     )
     model.project(plain, own, myelin.probability(0.3), weight=0.05, delay=12, plasticity=rule)
@@ -88,9 +88,10 @@ def seen(folder, start=AT):
 
 
 @pytest.fixture
-def parent(cli):
+def parent(cli, request):
     """A lesion, a scale and a parameter are in its state at AT, and another change is under way."""
-    with myelin.start(brain(), "parent", END, split="v1=2", **LOCKSTEP) as job, job.connect() as run:
+    model = brain(*getattr(request, "param", ()))
+    with myelin.start(model, "parent", END, split="v1=2", **LOCKSTEP) as job, job.connect() as run:
         run.silence("v1.plain[50:]", 100, AT + 100)
         run.set("v1.plain[:5]", 200, i_offset=0.1)
         run.set_projection(4, 300, scale=1.5)
@@ -137,16 +138,17 @@ def test_what_an_edit_does_not_touch_has_the_parents_bits(parent, cli):
     assert seen(myelin.replay("gathered", "once more", END, threads=1))[0] == expected[0]
 
 
+@pytest.mark.parametrize("parent", [["one delay"]], indirect=True)
 def test_another_rule_keeps_the_weights_and_other_parameters_the_potentials(parent):
     with myelin.connect(parent) as run:
         learnt = run.synapses(2, at=AT)
         potentials = next(iter(run.probes(start=AT))).values[0][0]
     assert learnt.weight.std() > 1e-4
     assert (
-        fork(parent, "faster", brain("faster")).fork.afresh
+        fork(parent, "faster", brain("one delay", "faster")).fork.afresh
         == "the traces of projection 2 (eye.rods to v1.plain)"
     )
-    assert fork("faster", "frozen", brain("frozen", "rest")).fork.afresh == ""
+    assert fork("faster", "frozen", brain("one delay", "frozen", "rest")).fork.afresh == ""
     # The parent's scale is under way at AT.
     for folder, tick, scale in [("faster", AT, 1), ("frozen", END, 0.9)]:
         with myelin.connect(folder) as run:
@@ -193,6 +195,51 @@ def test_an_edit_that_would_lose_state_is_refused_with_its_cause(parent, cli):
     with pytest.raises(myelin.InputError, match="--split cannot change the parts"):
         myelin.fork(parent, "cut", AT, END, model=brain("more"), split="off")
     assert not (cli.folder / "larger").exists() and not (cli.folder / "cut").exists()
+
+
+def steady(rule, delay):
+    """The cell's v shows each tick's input from 20 sources that always fire."""
+    model = myelin.Model()
+    ticks = [list(range(100))] * 20
+    sources = model.module("s").population("s", 20, "SpikeSourceArray", params={"spike_ticks": ticks})
+    params = {"v_rest": 0, "v_reset": -1, "v_thresh": 1e8, "tau_m": 1e-3}
+    cell = model.module("t").population("p", 1, "IF_curr_delta", params=params, initial={"v": 0})
+    rules = {
+        "static": None,
+        "stdp": myelin.stdp(w_max=2, delay_is="axonal"),
+        "slower": myelin.stdp(w_max=2, delay_is="axonal", tau_plus=30),
+        "own": model.synapse("own", on_pre="post += w"),
+        "tsodyks": myelin.tsodyks(),
+    }
+    model.project(sources, cell, myelin.all_to_all(), weight=1, delay=delay, plasticity=rules[rule])
+    model.probe(cell, "v")
+    return model
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        ("stdp", "static"),
+        ("static", "stdp"),
+        ("stdp", "slower"),
+        ("static", "own"),
+        ("own", "static"),
+        ("own", "stdp"),
+        ("tsodyks", "static"),
+    ],
+)
+def test_another_rule_loses_no_spike_under_way_or_is_refused(cli, before, after):
+    options = {"pace": False, "threads": 1}
+    several = myelin.uniform(2, 10)
+    myelin.run(steady(before, several), "several", 50, **options)
+    with pytest.raises(myelin.InputError, match=r"projection 0 \(s.s to t.p\) has several delays"):
+        myelin.fork("several", "refused", 50, 62, model=steady(after, several), **options)
+    assert not (cli.folder / "refused").exists()
+
+    myelin.run(steady(before, 10), "one", 50, **options)
+    with myelin.connect(myelin.fork("one", "fork", 50, 62, model=steady(after, 10), **options)) as run:
+        inputs = np.concatenate([batch.values[0] for batch in run.probes()])[:, 0]
+    np.testing.assert_allclose(inputs, [20] * 12, atol=0.01)
 
 
 def test_the_manuals_examples_run_in_order(cli, capsys):
