@@ -157,9 +157,9 @@ class Player {
     const NodeId from = timing_.node_of(source);
     const NodeId to = timing_.node_of(vertex);
     const Cadence cadence = from == to ? Cadence() : problem_.cadence(link);
-    std::vector<Tick> waits;
-    for (Tick tick = 0; tick < (cadence.timetabled ? kTimetableTicks : cadence.batch); ++tick)
-      waits.push_back(cadence.due_at(cadence.timetabled ? tick : 0) - 1 - tick);
+    std::vector<Tick> waits(cadence.timetabled ? kTimetableTicks : cadence.batch);
+    for (Tick tick = 0; tick < std::ssize(waits); ++tick)
+      waits[tick] = cadence.due_at(cadence.timetabled ? tick : 0) - 1 - tick;
     const double load = std::max(arrangement_.load(from), arrangement_.load(to));
     return {source,
             from,
