@@ -490,3 +490,19 @@ Each was a model that had written none of it, with about 30 minutes on three cor
 
 All are mended or refused, but the backup and the weights that `reset(keep=None)` gives after a rule was edited, which are in the known issues. No tester has seen the mends.
 None confirmed that hedges fired or that frames went through relays. Not tried: unsynced writes lost on spare disks, cut links during a move or a refill, and both keepers down while both guests have only head starts.
+
+## Testers of cameras, turns, volleys, convolutions and shared forks
+
+Three testers, all models, had half an hour each.
+
+| part | what held | finds |
+|---|---|---|
+| large samples, turns, reserves | eight runs with 136 faults, and about 115,000 accepted samples. Receipts, the log, the record and the replay agreed | a run crawls beside a dead member; a camera outgrows its module's reserve; `stop` after a full disk passes the memory limit. All are known issues |
+| volleys, scattered groups, convolutions, fine steps | over 2,000 drawn models against SciPy or their compact equivalents, and 32 runs of 0.3.0 | a fork that edits a rule dropped spikes that were under way; a slice of a strided group was refused |
+| shared chunks, backups, old files | 41 forks, 32 backups and 14 files that lack a member | a gathered copy's fork linked the chunks of its original's other history, and `verify` passed |
+
+- **The crawl:** three nodes, one killed, and a sensor of 100,000 channels. Stop the other two for 2 s, and then for 30 ms in each 100. Each gap seems to open a new hearing of 2 s for the same dead member, in `hold_hearing`. A member that has sat one out need not be awaited until it is heard again.
+- **The reserve:** `outgrows_trickle` sends it nothing once blocks with samples pass 8 KiB a tick.
+
+Leads that nobody tried: cut links under cameras; a reserve that restarts; a slow twin for a long time; samples of several megabytes; a reserve that trails by 256 ticks while tight memory keeps only 64; rolling restarts of a live run with edited files.
+A local fork of a parent that has no good copy of a chunk exits 0, and a `teacher` onto 16,000 targets took over 100 s for 400 ticks. One build of the controller kept a module log for 16,544 ticks in weather seed 2004.

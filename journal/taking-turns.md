@@ -57,6 +57,8 @@ So turns save a quarter to a third of the messages and 3 cores, and **have shown
 
 On one machine of 32 cores, three runs each in turn, `benchmarks/hops.py fixed` sent 11.8 to 13.0 messages a tick for 15.9 to 18.2, on the same cores. Its unpaced `lab`, whose links take 2.25 ms, took 0.73 to 0.81 for 0.69 to 0.70.
 So there are no turns where a hop takes over 2 ms.
+That benchmark has no price for a packet, so I expected the limit to be wrong on real machines. On 36 Zen 4 machines with a round trip of 4.5 ms in a survey, the full `lab` took 1.00 and 1.06 s a second without turns, with 318 and 324 messages a tick.
+With the limit raised it sent 269, and took 1.29. Each is one run of 300,000 ticks, in changing weather, and the limit stays.
 
 On Zen 5 machines, with a planner that cut no loop of reach 6, `lab` then took 126 to 135 messages a tick, and 5.1 to 5.4 UDP packets a ms for each machine.
 
