@@ -182,3 +182,43 @@ What is left to try is to cut fewer such loops, and to give those that must be c
 9. What do a lost machine, a burst, learning and the uneven anatomies cost today?
 10. What does each cut of the traffic, and a plan with fewer cut loops, gain there?
 11. On 200 machines, does a dense brain of 400 regions keep pace, and how long does it stand when a tenth of them lose power?
+
+## With turns, priced loops and the third policy
+
+### Every run
+
+Set 8 was Zen 4, and its weather changed by the quarter of an hour. Its first runs are in [the price of a packet](price-of-a-packet.md).
+
+| build | model | s | s a second | late, %; worst, ms | cores | round trip, ms |
+|---|---|---|---|---|---|---|
+| 3db8ecda | `lab`, with and without `--stay`, `--even` or reserves; seven runs | 20 to 60 | 1.00 to 1.07 | 16 to 100; 60 to 1,694 | 126 to 139 | 2.8 to 4.8 |
+| | 120,000 neurons a module, four runs | 30; 192 | 1.00 | 1.4; then under 0.01 thrice | 77 to 83 | 2.0 to 2.6 |
+| | `lab`, in calm | 90 | 1.00 | 1.0; 21 | 121 | 2.4 |
+| with turns | `lab`, in calm; twice | 90, 60 | 1.00 | 0.44, 0.56; 13 | 120 | 2.3 |
+| | `burst` | 30 | 1.02 | 944 | 143 | 2.8 |
+| | `lab --plastic`, `mammal`, `cerebellar` | 20 | 2.00, 1.36, 1.26 | | | |
+| 3db8ecda | those three with `--stay` | 8 to 14 | 2.09, 1.54, 1.25 | | | |
+| 0.3.0 | those three | 8 to 10 | 2.05, 1.52, 1.38 | | | |
+| | `burst`; `lab` | 15; 40 | 1.47; 1.68 | | 165 | 5.8 |
+| with turns | `lab`, just afterwards | 150 | 1.00 | 57; 1,407 | 125 | 3.3 |
+| | 120,000 neurons, four nodes paused and two killed; equal to its replay | 95 | 1.00 | 4.6; 85 | 78 | 2.7 |
+
+Set 9 was Zen 5, with turns and the new plan, at 76 to 82 cores. The runs of `lab` are in their order:
+
+| policy | s | late, %; worst, ms |
+|---|---|---|
+| the second, twice | 50 | 0.14; 6. And 20.5; 309 |
+| `--stay`; the second on 28 machines | 50 | 0.06; 3. And 0.15; 12 |
+| the second, with `--arms stay_put`; with turns switched | 240; 120 | 4.7; 578. And 2.1; 66 |
+| `--stay`, and that spread evenly over 28, in turn | 60 | 14.7, 33.6, 4.3, 1.1; up to 566 |
+| an early third; `--stay`; that third again | 70 | **0.77; 53.** 6.5; 60. **0.64; 23** |
+| it with a floor of 0.9; `--stay`; the same | 70 | 1.9; 30. 18.0; 798. 1.3; 103 |
+| that third, with three nodes paused for 5 s and three killed; equal to its replay | 75 | 0.46; 18 |
+
+No spell began with one of those six faults, though the longest came a second after a kill. `burst` was 676 to 737 ms late, and on time 3.0 to 4.8 s later. For 20 s, `lab --plastic` took 1.27 s a second, `mammal` 1.03, and `cerebellar` 1.00 with 44% late.
+
+The second policy did harm: it packed groups onto busy machines, which then lost more time and were left in turn. `--arms` could not show that, or anything of its levers, since a placement outlasts a period.
+
+Set 10 was Zen 4 with busy hosts. 20fd982a took 1.00 and 1.06 s a second for 300,000 ticks, with 79 and 99.6% late, by up to 2.7 and 19 s, on 132 and 135 cores. Between them 0.3.0 took 1.56 for 120,000, on 163.
+A `check` surveyed the machines just before the second. With [turns forced on](taking-turns.md#measured), a third run took 1.29. I then gave that set back for another.
+
