@@ -190,3 +190,10 @@ The other three changed tests of `regressions/input_log`, and `myelin_sim`, were
 | A wide sensor takes 90 to 250 MB on each member, or the run is refused | Now an upgrade step |
 | No cluster file gives up a member of a halted run | It had its upgrade step |
 | A machine is left once it loses about a fifth of its time, and not a tenth. A reserve's state may be 12,000 ticks old, and not about 4,000 | In the manual. 0.3.0 promised neither |
+
+## A refill that was no longer needed
+
+`test_a_record_is_recomputed_though_a_reserve_had_the_state` failed, waiting for the command to say that the nodes had recomputed the module. I took that for a race with the command's looks, and replaced it with a form that passed 50 of 50.
+The checker showed that it passed for nothing: with rarer checkpoints, a reserve still has the whole past at tick 9,000, and 0 of 16 runs recomputed anything. With the holders lost at 17,000, 8 of 8 did and said so. That is the only change.
+
+Two tests of edited forks now have one delay, since a change of rule over several is refused. The checker accepted those too.

@@ -180,7 +180,8 @@ def test_a_record_is_recomputed_though_a_reserve_had_the_state(cli, lists, news)
     command = cli.start("run", "model.toml", "--out", "run", "--ticks", ENDLESS, *ON_CLUSTER)
     cli.wait_for_saved("run", 0)
     keep_a_quorum_without(lab, 3, 4)
-    lost_at = cli.wait_for_saved("run", 9000)["saved_ticks"]
+    # Until tick 12,288 or so, the reserve still has the whole past.
+    lost_at = cli.wait_for_saved("run", 17_000)["saved_ticks"]
     lab.kill(3, 4)
     for index in (3, 4):
         lab.lose_disk(index)
