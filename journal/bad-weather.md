@@ -232,3 +232,17 @@ The floor does the work of the first two, and the seating of cut loops that of `
 4. Which machines turn bad together is known only within a run.
 5. With an earlier form of the weather, seed 2004 ended with a module log that a node had kept for 16,544 ticks. That looks like [the one that a guest kept](head-starts.md#what-is-open), and was not followed up.
 6. An unpaced run's record [still trails](bugs/21.1-unpaced-record-trails.md).
+
+## Five seeds against 0.3.0
+
+`bad_weather.py` with its defaults, in turn, on a virtual Zen 3 of 32 cores. Every record equalled its replay. That machine's own host added weather of its own, which is the time that its cores waited:
+
+| seed | 0.3.0: late, %; longest spell | waited, s | 20fd982a | waited, s |
+|---|---|---|---|---|
+| 1 | 55.8; 30,074 | 524 | 0.14; 14 | 160 |
+| 2 | 1.13; 111 | 139 | 0.43; 334 | 26 |
+| 3 | 0.13; 21 | 2 | 0.10; 15 | 1 |
+| 4 | 6.83; 2,369 | 1 | 0.08; 11 | 1 |
+| 5 | 4.15; 3,141 | 35 | 32.4; 18,972 | 207 |
+
+The goal of a tenth, with no spell over 300, is **missed**: the means are 13.6 and 6.6%. Only seeds 3 and 4 had a quiet host in both runs. Seed 5 was not repeated or traced, so the host may not be all of its cause.
