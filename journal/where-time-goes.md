@@ -222,3 +222,36 @@ The second policy did harm: it packed groups onto busy machines, which then lost
 Set 10 was Zen 4 with busy hosts. 20fd982a took 1.00 and 1.06 s a second for 300,000 ticks, with 79 and 99.6% late, by up to 2.7 and 19 s, on 132 and 135 cores. Between them 0.3.0 took 1.56 for 120,000, on 163.
 A `check` surveyed the machines just before the second. With [turns forced on](taking-turns.md#measured), a third run took 1.29. I then gave that set back for another.
 
+Set 11 was Zen 5. [The manual](../docs/operations/performance.md#the-full-lab) has its five runs, which are of 20fd982a: 0.19, 0.57 and 0.61% late, with 0.3.0's 28 and 25% between them.
+The rover's machine was bad throughout, with gaps of 54 to 171 ticks in the new runs, so by the target's rule none counts. `computed_once` was 0.001 to 0.004, against 0.04 and 0.05.
+
+### The table
+
+This is the first run on set 11.
+
+| | measured | the limit |
+|---|---|---|
+| late ticks; the worst | 0.19%; 52 ms | none: 9 to 15 good machines stood idle in the ten longest spells |
+| cores | 83 | about 40 |
+
+| phase | half | 90% | last |
+|---|---|---|---|
+| nodes have the run | 2.34 s | 2.35 s | 2.38 s |
+| nodes have built it | 2.50 s | 2.53 s | 2.58 s |
+| modules finish a typical tick | 8.4 ms early | 8.2 ms early | 8.1 ms early |
+| the slowest 1% | 8.2 ms early | 6.6 ms early | 4.8 ms early |
+| the slowest 0.1% | 1.9 ms late | 4.9 ms late | 12 ms late |
+
+A tick was readable after 53 ms, and the slowest 1% after 109. Of 13,773 refused samples, 355 had reached some member in time.
+
+| computing | sending | receiving | logs and jobs | disk | network and kernel | stolen | idle |
+|---|---|---|---|---|---|---|---|
+| 30% | 2.7% | 1.7% | 1.8% | 0.5% | 9.2% | 4.6% | 49% |
+
+A machine sent 5.1 packets a ms, or 7.6 MB/s, and wrote 12 MB/s. Of 271 moves, 5 were called off; the median took 0.50 s, and one in ten over 0.96.
+While the run lost time, its critical path waited for frames for 46% of it, computed for 33%, waited for samples for 14%, and was stalled for 7%.
+
+**Why the last were last.** There were 17 spells, the longest of 237 ticks. The input log held up 244 of the 564 late ticks, and 632 of the third run's 1,829, and that has not been traced.
+In the next three longest spells both twins lost 15 to 32% of their time. No loop of reach 6 is among the causes. Some 30 ticks are late at the very start of a run.
+
+On Zen 4 the wall is another: a region costs 1.5 ms, so the plan must cut two or three loops of reach 6, and [the run's own packets](price-of-a-packet.md) lengthen their hops.
