@@ -135,7 +135,7 @@ compares 2 s after a transient of 0.5 s with NEST 3.10 at the same step. NEST's 
 CV is that of a neuron's intervals. Correlation is the mean over pairs among 1,000 neurons, in 5 ms bins.
 Each figure is a mean ± the standard deviation across seeds.
 
-[The table](../docs/operations/performance.md#agreement-with-nest) is still in the manual.
+[The table](../docs/guide/agreement.md) is still in the manual.
 
 The command also compares the spread of the pairs' correlations, and fails if any of the 52 figures is 5 standard errors from NEST's. The largest
 distances are 2.8 for `region`, 1.5 for Brunel and 2.2 for the microcircuit. The test suite makes the same comparison with three other seeds.
@@ -302,3 +302,107 @@ The goals are at most 0.1% of ticks late for 5 minutes, with over 99.8% of the s
 
 Each record equalled a live reader's, and each of today's its replay's. Late ticks come in spells, while several machines stall at once, and lost time comes back at a quarter of a ms a tick.
 Refused samples follow the time that is stolen from the rover's own machine: 19% were refused when that was 38%. So give a robot a quiet one.
+
+## The engine alone
+
+The engine's page had these until 0.4.0. All rows but one of the first table, and the last table, are of builds of 0.1.0, whatever the text says of numerics 3.
+
+The engine alone on one thread of an AMD EPYC (Zen 5), in a very busy virtual machine, under numerics 3. With
+[coarse weights](engine-short-sums.md), `region` takes 0.87 of such times on Zen 3, and [its burst 0.75](kernels-on-zen-4.md#against-030). Times are seconds for each simulated second: the best and
+worst of five runs with `avx512-vaes`, and the best with `avx2-vaes`. The other columns are the best with `avx512-vaes`.
+
+Below the fourth row, 200,000 sources at 4.75 Hz drive 200,000 `IF_curr_exp` cells with Poisson noise, through `fixed_outdegree = 1000` with
+normal weights and delays of 1 to 3, except for what the row names. That is 950 million events a second, as in `region`.
+
+| Model | Best | Worst | AVX2 | ns for each event | Start-up, s | Memory, MB |
+|---|---|---|---|---|---|---|
+| `region` | 0.54 | 1.58 | 0.77 | 0.57 | 0.4 | 16 |
+| `region` in a burst without end | 13.0 | 26.1 | 14.6 | 0.49 | 0.3 | 24 |
+| `region` in silence | 0.07 | 0.12 | 0.07 | | 0.4 | 16 |
+| `lab`, 40 modules of 2,000 | 0.39 | 1.37 | 0.42 | 0.96 | 0.1 | 12 |
+| `IF_curr_exp` | 0.63 | 1.76 | 0.74 | 0.66 | 0.2 | 19 |
+| `IF_curr_delta` | 0.62 | 1.61 | 0.84 | 0.66 | 0.3 | 19 |
+| `Izhikevich` | 0.58 | 2.95 | 1.17 | 0.61 | 0.3 | 21 |
+| `IF_cond_exp` | 0.72 | 1.22 | 1.44 | 0.76 | 0.4 | 19 |
+| `EIF_cond_exp_isfa_ista` | 0.88 | 1.78 | 1.52 | 0.93 | 0.3 | 21 |
+| drawn parameters | 0.63 | 1.14 | 1.27 | 0.67 | 0.3 | 23 |
+| constant weights | 0.54 | 1.41 | 0.69 | 0.56 | 0.3 | 19 |
+| lognormal weights | 0.56 | 1.16 | 1.12 | 0.58 | 0.3 | 19 |
+| delays 1–20 | 0.96 | 1.46 | 1.08 | 1.01 | 0.4 | 25 |
+| delays 1–255 | 2.37 | 9.59 | 1.95 | 2.49 | 0.5 | 113 |
+| fan-out 1 | 0.17 | 0.43 | 0.25 | | 0.0 | 10 |
+| fan-out 100 | 0.19 | 0.99 | 0.41 | 2.05 | 0.0 | 11 |
+| fan-out 100, delays 1–20 | 0.25 | 0.70 | 0.36 | 2.59 | 0.1 | 17 |
+| fan-out 100,000 from 2,000 sources | 0.58 | 2.14 | 0.98 | 0.61 | 0.3 | 8 |
+| 500 projections | 0.80 | 2.03 | 0.86 | 0.85 | 0.3 | 12 |
+| `fixed_total` | 0.56 | 1.81 | 0.96 | 0.59 | 0.6 | 20 |
+| `fixed_indegree` | 1.06 | 2.00 | 1.13 | 1.11 | 1.1 | 411 |
+| `fixed_indegree`, delays 1–20 | 1.99 | 3.38 | 2.42 | 2.10 | 1.4 | 423 |
+| `probability` | 1.17 | 1.47 | 1.17 | 1.24 | 0.7 | 19 |
+| `all_to_all` from 1,000 sources | 0.66 | 1.71 | 0.82 | 0.72 | 1.5 | 392 |
+| `one_to_one` | 0.18 | 0.74 | 0.26 | | 0.0 | 12 |
+| `file` of 10 million rows, delays 1–20 | 0.82 | 2.24 | 0.64 | 17.18 | 0.4 | 228 |
+
+The sources, noise and neurons alone take about 0.17, which is most of the time at low fan-outs. Two things cost over 3 times `region` for each
+event besides. With 255 delays a subrow has few synapses, and finding and drawing subrows is most of the time. Queues write and read every event.
+Without wide AES, as in `avx2`, `region` takes about a quarter longer.
+
+### On several threads
+
+```sh
+benchmarks/engine/survey.py build/myelin --scaling 7
+```
+
+Real runs with unpinned threads, in ms a tick: medians of three, each model on an idle virtual machine of 8 cores. Thread time is that of all seven together.
+Sparse synapses gain least, since their stages take little longer than waking a thread does.
+
+| Model | One thread | Seven | Thread time |
+|---|---|---|---|
+| `region` | 0.96 | 0.25 | 1.26 |
+| `mammal`'s largest area | 8.77 | 1.52 | 10.0 |
+| cerebellar zone, with its inputs at 16 Hz | 5.99 | 1.68 | 8.54 |
+| sleeping area | 2.60 | 0.80 | 4.87 |
+| cortical area | 1.23 | 0.25 | 1.35 |
+| striatum | 0.22 | 0.14 | 0.40 |
+| one band | 0.96 | 0.24 | 0.90 |
+| 2,000 cells with 80,000 inputs each | 0.76 | 0.19 | 0.76 |
+| delays 1–20 | 1.42 | 0.39 | 1.91 |
+| fan-out 100 | 0.28 | 0.21 | 0.51 |
+
+### The multi-area model on 39 machines, on the way to 0.3.0
+
+With its 32 areas as modules, delays of at least 1 ms between them and `--copies 1`, the multi-area model took 11.5 in one run on 39 virtual machines of 8 cores. An area's tick took 1.4 ms in the median,
+but each tick waits for the slowest machine and packet, and one ping in a hundred took 13 ms. On the same machines, `lab` with its six cerebellar modules at 0.1 ms kept pace for 4 s,
+though 13% of its ticks were late, by up to 25 ms, against 0.07% of plain `lab`'s.
+
+## Separate machines, beside earlier releases
+
+The performance page had these comparisons while 0.4.0 was built. In the first table, "now" is 20fd982a.
+
+| | Now | 0.3.0 |
+|---|---|---|
+| ticks late, % | 0.19, 0.57, 0.61 | 28, 25 |
+| worst lateness, ms | 52, 34, 33 | 780, 1,778 |
+| readable at p99.9, ms | 133, 137, 138 | 984, 529 |
+| samples refused, % | 4.6, 1.1, 2.4 | 2.5, 5.5 |
+| stolen from the rover's machine, % | 13, 8, 11 | 8, 14 |
+| cores | 83, 83, 84 | 97, 96 |
+| messages a tick | 149, 151, 149 | 251, 266 |
+
+In the next two it is 0.3.0.
+
+| | Worst lateness, ms | On time after, s | 0.2.0: worst lateness | On time after | Goal |
+|---|---|---|---|---|---|
+| nothing fails | 579, 670, 673 | 2.5, 3.9, 3.1 | 718, 683, 706 | 4.5, 3.2, 5.1 | 500 ms, 2 s |
+| a machine is lost | 660, 937, 840 | 2.8, 4.3, 5.0 | 1,314, 767, 798 | never, 4.4, 4.0 | 700 ms, 3 s |
+| a machine is slowed | 807, 675, 775 | never, 2.3, 2.8 | 734, 759, 656 | 3.9, never, 2.5 | 700 ms, 3 s |
+
+| Model | Now | 0.2.0 | One minute, now | What limits it |
+|---|---|---|---|---|
+| `lab --plastic` | 1.17, 1.06, 1.00 | 1.44, 1.26, 1.27 | 1.04 | modules that learn, on the poorest machines |
+| `mammal` | 1.32, 1.00, 1.02 | 1.13, 1.10, 1.00 | 1.02 | the loop of 2 ms between its largest module's [parts](../docs/operations/parts.md) |
+| `cerebellar` | 1.05, 1.00, 1.00 | 1.38, 1.08, 1.08 | 1.13 | its largest module's parts, and slow links between its zones |
+| `sleep` | 2.44 | 2.73 | | computing, on whichever machines a wave has reached |
+| `tight` | 1.02, 1.05, 1.01 | 1.09, 1.05, 1.06 | | the round trip under its own messages |
+
+On one machine, whose host often held its cores back, 0.2.0 was disturbed less, and took 0.7 to 0.9 of 0.3.0's times. [Every run of both](timed-against-0.2.0.md#the-last-series-891e1d0e) is recorded.

@@ -44,7 +44,7 @@ A stall may make no tick late and a loss may cost 10 ms, so the patience is as l
 | Seats prefer idle machines | The same machines' median ping was 3.0 ms idle and 4.25 under load. Not timed alone |
 | Slices of 0.1 ms for the threads on the path | Beside a spinning thread, 11 of 3,000 wake-ups took over 1 ms, and none with short slices. Whole runs were too noisy to show it |
 
-The figures against the release are [in the manual](../docs/internals/input-log.md#under-noise).
+The figures against the release are [in another entry](sensor-path-under-noise.md).
 
 ## Design 2: the log's messages in packets too (lost)
 

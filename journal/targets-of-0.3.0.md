@@ -77,8 +77,8 @@ It begins with **Fewer** if the other was only simulated, judged on paper, measu
 | As 32 modules on ordinary machines: 3 | [5.1 and 6.0](on-separate-machines.md#the-fifth-set-53c7fe85) on 16 machines; 6.8 and 9.5 on the planner's 32 | **missed** | **Fewer:** only settings, such as two senders: 5.5, 5.8. [Frames for parts of a tick](tiles-of-spikes.md#the-areas-on-separate-machines) were not built |
 | The same through a machine's loss | 10.4 | **missed** | **Fewer:** one run |
 | `lab` with a cerebellum at 0.1 ms keeps pace wherever `lab` does | [1.00 for 4 s, with 13% late](tiles-of-spikes.md#where-it-stands), where `lab` had 0.07% | **not shown** | **Fewer:** one run |
-| The microcircuit's activity is within NEST's spread | [At most 2.2 standard errors off](../docs/operations/performance.md#agreement-with-nest) | met | |
-| The multi-area model's rates and events are within 10%, and its metastable state is reported | [All 254 populations](../docs/operations/performance.md#agreement-with-nest); 64.2 billion events for 64.0. The metastable state takes 59 | met | |
+| The microcircuit's activity is within NEST's spread | [At most 2.2 standard errors off](../docs/guide/agreement.md) | met | |
+| The multi-area model's rates and events are within 10%, and its metastable state is reported | [All 254 populations](../docs/guide/agreement.md); 64.2 billion events for 64.0. The metastable state takes 59 | met | |
 | **Own cells** | | | |
 | Equations give Brian2's spikes | [All 6,055 and 30,619](own-cells.md#single-precision-with-two-exceptions) of two cells | met | |
 | `region` as equations: 1.25 times its time | [1.34](own-cells.md#an-accumulator-in-registers), and 1.2 to 1.3 with AVX-512 | **missed** | *Two:* a pass for each operation 1.52; an accumulator 1.34 |

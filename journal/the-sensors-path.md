@@ -50,7 +50,7 @@ Without packets it was 1.3 ms, so they gain nothing there.
 
 ## On real processes
 
-The figures are [in the manual](../docs/internals/input-log.md#under-noise). The release gave no result in that series, so they have no baseline.
+The figures are [in another entry](sensor-path-under-noise.md). The release gave no result in that series, so they have no baseline.
 No sample was lost after it had left, but ticks are still late by the log, with 12 or 13 leaders in 13 s. Two things were [tried next](leaders-that-stall.md):
 
 - A member counts its own stall as the others' silence, so a common stall ends in an election.

@@ -222,7 +222,7 @@ The second policy did harm: it packed groups onto busy machines, which then lost
 Set 10 was Zen 4 with busy hosts. 20fd982a took 1.00 and 1.06 s a second for 300,000 ticks, with 79 and 99.6% late, by up to 2.7 and 19 s, on 132 and 135 cores. Between them 0.3.0 took 1.56 for 120,000, on 163.
 A `check` surveyed the machines just before the second. With [turns forced on](taking-turns.md#measured), a third run took 1.29. I then gave that set back for another.
 
-Set 11 was Zen 5. [The manual](../docs/operations/performance.md#the-full-lab) has its five runs, which are of 20fd982a: 0.19, 0.57 and 0.61% late, with 0.3.0's 28 and 25% between them.
+Set 11 was Zen 5. [Another entry](figures-of-earlier-versions.md#separate-machines-beside-earlier-releases) has its five runs, which are of 20fd982a: 0.19, 0.57 and 0.61% late, with 0.3.0's 28 and 25% between them.
 The rover's machine was bad throughout, with gaps of 54 to 171 ticks in the new runs, so by the target's rule none counts. `computed_once` was 0.001 to 0.004, against 0.04 and 0.05.
 
 ### The table

@@ -1,7 +1,7 @@
 # Which input log is the run's: the design behind 1.2 to 1.18
 
 Readers, the planner, the repair and the supervisor each decided whether a log was the whole log. Each had exemptions (a run that is over, a retired node, a new member, three seconds), and each exemption lost ticks.
-Now every node gives a `Witness`, and `weigh` in `control/quorum.cpp` judges them. The manual has [the rule and its argument](../../docs/internals/input-log.md#which-log-is-the-runs).
+Now every node gives a `Witness`, and `weigh` in `control/quorum.cpp` judges them. The manual has [the rule and its argument](../../docs/internals/founding.md#which-log-is-the-runs).
 
 Choices that were not obvious:
 

@@ -13,7 +13,7 @@
 The last bug remained if the older end was a `stop`, or if the holder was away at the `resume`. The second remained if the backups were admitted before the command came. On a local run only the sensor's own module was checked.
 
 - **Cause.** Each fix guessed from the logs whether entries had been given up, and logs that have been admitted remember nothing.
-- **Fix.** The holders' ticks are compared with [the horizon](../../docs/internals/input-log.md#ticks-from-a-lost-history) of the log's sealed marks. A `resume` that cannot hear every node founds the log anew, and the absent one makes that comparison when it returns.
+- **Fix.** The holders' ticks are compared with [the horizon](../../docs/internals/founding.md#ticks-from-a-lost-history) of the log's sealed marks. A `resume` that cannot hear every node founds the log anew, and the absent one makes that comparison when it returns.
   Frames, shipments and files of another generation are dropped, since a node that was only cut off still has the lost history in memory. That part has no test of its own.
 - **Tests.** `[retired]` and `[stopped]` of the two above, `test_a_holder_that_is_away_at_the_resume_drops_a_lost_extension`, `test_resume_refuses_what_a_module_took_in_until_a_stop_gives_that_up` and `test_a_local_run_refuses_spikes_that_followed_from_lost_samples`.
 - **Not covered.** A holder that is away while a member is too, or is that member, if the two others pass for their own logs. Founding then as well was tried: the absent member lost its vote, and after one more loss a halted run could not be read.
