@@ -1,5 +1,6 @@
 """Who may sit and vote in the input log, after members were retired or moved and foundings have failed."""
 
+import pytest
 from commands import ENDLESS, attempt, saved_if_any
 from harness import wait_until
 from lab import without
@@ -7,18 +8,28 @@ from stale_nodes import extend, finished_at_1000, with_n2_written_off
 from verdict import promise
 
 
-def test_a_member_that_is_listed_again_under_a_live_command_is_no_longer_written_off(cli):
+def save_more(cli, ticks):
+    goal = wait_until(lambda: saved_if_any(cli, "run"), "the run has a status") + ticks
+    cli.wait_for_saved("run", goal)
+    return goal
+
+
+@pytest.mark.parametrize("with_the_others", [True, False])
+def test_a_member_that_is_listed_again_under_a_live_command_is_no_longer_written_off(cli, with_the_others):
     lab = with_n2_written_off(cli)
     lab.start(0, 1)
     cli.start("resume", "run", "--ticks", ENDLESS)
     cli.wait_for_saved("run", 1200)
     lab.shut_down()
     lab.relist(0, 1, 2, 3)
-    lab.start(0, 1, 2)
+    lab.start(*([0, 1, 2] if with_the_others else [0, 1]))
+    # Only a live run outlasts the loss of n1: a halted one waits for all three members.
+    save_more(cli, 500)
+    if not with_the_others:
+        lab.start(2)
     lab.nodes[2].wait_for("has caught up and votes")
     lab.kill(1)
-    goal = wait_until(lambda: saved_if_any(cli, "run"), "the run has a status") + 1000
-    cli.wait_for_saved("run", goal)
+    goal = save_more(cli, 1000)
     lab.cut_power()
 
     lab.relist(0, 1, 3)
