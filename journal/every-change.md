@@ -8,7 +8,7 @@ The [changelog](../CHANGELOG.md) sums these up. They were written as the changes
 
 - A machine that [turns bad](../docs/operations/moving-modules.md) is left within seconds: the best spare computes its modules, by what each machine is measured to lose. Short loops stay on one machine, the input log's lead and seats leave bad machines too, and a node remembers its machine's past across restarts. This replaces the moves for load and distance.
 - A plan for a cluster keeps nodes half empty, and a third of them as spares. `--full` gives the former plan.
-- `myelin report` says [where a run's time goes](../docs/guide/reading.md#where-the-time-goes), and why each spell of late ticks began. `myelin export RUN trace` draws those for Perfetto, and `run --arms` lets a benchmark compare two policies within one run.
+- `myelin report` says [where a run's time goes](../docs/guide/report.md#where-the-time-goes), and why each spell of late ticks began. `myelin export RUN trace` draws those for Perfetto, and `run --arms` lets a benchmark compare two policies within one run.
 - [`[[connectome]]`](../docs/guide/model.md#connectome) and `model.connectome` make projections from matrices. A model may have 4,194,304 projections, and a node expands only its own.
 - The [plan](../docs/internals/planning.md) cuts fewer short loops between machines.
 - A module's two copies [take turns](../docs/internals/tick-path.md#turns) at sending, which saves a quarter to a third of `lab`'s messages. Links' spikes take fewer bytes, and reserves fewer checkpoints.
