@@ -76,7 +76,7 @@ and a log that has lost just its last records, which file times sometimes showed
 
 ## Verdicts on the last changes, up to d0f9c72
 
-Another model that wrote none of them read the later changes and the last reviewer's own. It built nothing.
+Another model that wrote none of them read the later changes and the last model's own. It built nothing.
 
 | test | as strict? |
 |---|---|
@@ -157,7 +157,7 @@ A model that wrote none of them read the changes up to dc2caf74 in every test fi
 | `anatomy_test`, `learning_test`, `reference.cpp` | Yes: only the unreleased numerics 3 has new digests |
 | `slow_clock.cpp`, `test_zones`, `test_ros_node`, `ros_scenes`, `test_export`, `test_manual`, `log_segments_test`, `module_log_test`, and the rest | Yes: additions and new names |
 
-The reviewer changed one test itself. In `test_pages`, a holder sometimes finds the recomputed page before the command has finished, which then prints another last line.
+That model changed one test itself. In `test_pages`, a holder sometimes finds the recomputed page before the command has finished, which then prints another last line.
 The test now requires the line that begins the recomputing, and compares the probes as before.
 
 ## Tests that raced with recomputing

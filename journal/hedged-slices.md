@@ -46,7 +46,7 @@ Then the full `lab`, which was bound by its network there, in ms a tick with the
 | | with | without | error | cores, with over without |
 |---|---|---|---|---|
 | unpaced, `--stay` | 1.084 | 1.120 | 0.047 | 1.08, of which 3% is the pace |
-| unpaced, placed by hand | 1.121 | 1.121 | 0.034 | 1.03 |
+| unpaced, with a fixed placement | 1.121 | 1.121 | 0.034 | 1.03 |
 | paced but late, the same | 1.136 | 1.151 | 0.067 | 1.01 |
 
 So hedges gain on just the machines that make ticks late, but they have shown nothing in the main job yet, and they cost about 3% of its cores.

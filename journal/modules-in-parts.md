@@ -131,7 +131,7 @@ show the noise. Half the first release's time was not reached here.
 | `cerebellar` | 7.84 | 2.40, 2.28 | 2.09, 2.29 |
 | `sleep` | 7.95 (717) | 7.40 (3,162), 6.20 (2,583) | 4.82 (806), 4.89 (842) |
 
-`auto` cut `sleep` into 96 parts, to bring each module's peak toward 0.75 ms, although two modules held the run at 2.3 ms in their turn of the wave. By hand, cutting only those over 2.3 ms gave 4.06 (1,305), and
+`auto` cut `sleep` into 96 parts, to bring each module's peak toward 0.75 ms, although two modules held the run at 2.3 ms in their turn of the wave. With `--split`, cutting only those over 2.3 ms gave 4.06 (1,305), and
 halving only those two gave 4.31 (955). So I built that as a rule (2c045e1): in a run that falls behind anyway, a module that keeps time on average is not cut for its lesser peaks.
 
 | `sleep`, seed 55 | |

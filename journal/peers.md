@@ -1,6 +1,6 @@
 # Comparing with NEST and Brian2
 
-Speed counts only if the network does what it would do in NEST. The current figures are in docs/operations/performance.md.
+Speed counts only if the network does what it would do in NEST. The current figures are in [the manual](../docs/guide/agreement.md).
 
 ## Live NEST at a small size, or kept figures at full size
 

@@ -100,13 +100,13 @@ cluster on time was cheaper messages, a faster engine, and asking the twin on de
 the 28 that the search chose: fewer machines save 45% of the messages and no time.
 
 **Calibration.** With datagrams the cluster had a round trip of 1.5 ms, a step of 0.40 ms, and transit of 0.9, 1.4 and 2.4 ms at p50, p90 and p99, which is a tail of about 0.4 ms.
-The constants were then set to those, and the queueing term by hand. They give a pace of 0.73 for `lab`, which was on time, and 1.16 for `tight`, which ran at 1.30. That is two points, both
+The constants were then set to those, and the queueing term was estimated. They give a pace of 0.73 for `lab`, which was on time, and 1.16 for `tight`, which ran at 1.30. That is two points, both
 used in the fitting. A sweep of `--link-delay` on one machine was void: it had twice as many running threads as cores.
 
 **Speeds.** The machines took 0.4 to 1.4 s for the same second of a region, and with three modules on a node the run was late whenever both twins were slow. Nodes now probe the engine,
 and slow ones mirror fast ones. A pair is planned by its mean speed, because a slow twin that cannot keep up at all would be replaced. I have tested this on made-up speeds only. It has since given way to [a survey under load](choosing-machines.md).
 
-Wrong guesses in this round:
+Wrong guesses in this second design:
 
 - That maximising the slack of the tightest loops would rescue the full `lab`.
 - That exact prices for a pool of loops would beat a gradient. The pool misses how a node's messages slow all its hops, and added 9% more of them.

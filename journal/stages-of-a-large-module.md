@@ -76,7 +76,7 @@ A price in the cutter for waiting on the latest of several partners was taken ba
 
 Ping 1.7 ms, p90 3.0; a region's tick 1.1 ms; two copies and the rover; seconds for a simulated one in runs of 1,500 to 8,200 ticks, with `check`'s figure in brackets.
 
-| | 01a7080 | with all of the above | cut by hand |
+| | 01a7080 | with all of the above | cut with `--split` |
 |---|---|---|---|
 | `mammal` | 2.52 | 1.27, 1.31 (1.53), the largest area in 3 | 1.21 (1.26), in 4 and the next in 2 |
 | `cerebellar` | 9.57 | 1.60, 1.61 (1.00), the largest zone in 4 | 1.53 (1.00) |
@@ -91,7 +91,7 @@ and their twins: 350 Mbit/s at that pace, which is about all that such a machine
 |---|---|---|
 | a node's spikes on the network | free | 25 ns each for each receiver, as a floor of its step, and half of that in its hops |
 | a part's step beside other modules | the longer of its own and its node's load | its own and theirs together. At 0.6 its node had a load of 0.7, and fell behind |
-| one more part that adds little work | must gain a tenth | 4%. The floor had been above what `mammal` reached by hand |
+| one more part that adds little work | must gain a tenth | 4%. The floor had been above what `mammal` reached with `--split` |
 
 By the model `cerebellar` now gets two parts and 1.3. Hearing such a link from one copy only would halve its bytes, and allow four parts and perhaps 1.1. It would also make a failure stall both sides, and is not built.
 

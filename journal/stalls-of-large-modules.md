@@ -28,7 +28,7 @@ Under load, a bare ping took 2.2 to 3.2 ms in both, with a p90 of 5 to 8.5.
 | | `mammal` | `cerebellar` | `sleep` |
 |---|---|---|---|
 | first set | 1.35, in 2 parts | 1.57, in 2 | 3.05 |
-| more parts, by hand | 1.44, in 5 | 1.33, in 3 | 2.71 |
+| more parts, by `--split` | 1.44, in 5 | 1.33, in 3 | 2.71 |
 | second set: 0.2.0 | 1.19 | 1.20 | |
 | second set | **1.00**, in 3 | 1.07 | 2.61 |
 | never packed onto fewer nodes, and parts kept apart | 1.10 | 1.03 | |

@@ -12,7 +12,7 @@ A hop of three ticks cannot take less than the transit and one tick of its sende
 
 ## What a frame waits for
 
-These are from a throwaway **model** of 28 ordinary machines, whose delay grows with their packets. Its constants were chosen by hand from three runs of a cluster. Figures are s a second, and messages a tick:
+These are from a throwaway **model** of 28 ordinary machines, whose delay grows with their packets. Its constants were estimated from three runs of a cluster. Figures are s a second, and messages a tick:
 
 | departures | waits for | `tight` | on 20 machines | `lab` |
 |---|---|---|---|---|

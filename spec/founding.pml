@@ -1,6 +1,6 @@
 /*
  * Which log is the run's: `find_quorum`, the repair's copies and admissions, and founding the log anew, as
- * docs/internals/input-log.md has them. check.sh sets the bounds (FOUNDINGS <= 2, ENTRIES <= 3, LOSSES) and plants
+ * docs/internals/founding.md has them. check.sh sets the bounds (FOUNDINGS <= 2, ENTRIES <= 3, LOSSES) and plants
  * the faults. Nothing committed is ever replaced, and a log that the rule accepts has all of it, whichever
  * nodes are silent.
  *

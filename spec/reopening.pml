@@ -1,5 +1,5 @@
 /*
- * Reading an ended run with one member away, as docs/internals/input-log.md has it. Whenever two members of the newest
+ * Reading an ended run with one member away, as docs/internals/founding.md has it. Whenever two members of the newest
  * log that answers say that the run has ended, it has taken no input since, even if one disk is old.
  * The reader then gets every entry that any client got.
  *

@@ -1,4 +1,4 @@
-// myelin_sim: see docs/internals/testing.md.
+// myelin_sim: see docs/internals/simulation.md.
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>

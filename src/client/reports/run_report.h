@@ -37,7 +37,7 @@ class LoggedTiming {
   std::vector<std::int64_t> overruns_;
 };
 
-// What `myelin report --json` prints; docs/guide/reading.md lists the fields.
+// What `myelin report --json` prints; docs/guide/report.md lists the fields.
 nlohmann::ordered_json run_report(const RunFolder& run);
 
 }  // namespace myelin

@@ -1,4 +1,4 @@
-// The one rule for which input log is the run's. docs/internals/input-log.md says why it is safe.
+// The one rule for which input log is the run's. docs/internals/founding.md says why it is safe.
 //
 // No disk can show that it is current. A commit is on two members, and one disk may be old, so only all three
 // members together are sure to have it.

@@ -3,7 +3,7 @@
 Two members, the leader among them, are paused for 2 s. The robot sends each sample 30 ms before its tick. As
 they wake, the third is paused for 0.6 s.
 
-Right (input-log.md: "on time if any of them had it by its deadline"): they are accepted. CONTROL=1 leaves the
+Right (samples.md: "on time if any of them had it by its deadline"): they are accepted. CONTROL=1 leaves the
 third awake.
 """
 

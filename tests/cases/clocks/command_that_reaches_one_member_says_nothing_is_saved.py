@@ -4,7 +4,7 @@ What happens: the command's machine is cut from the leader and from one follower
 saving, as the command's own progress lines show. It says that nothing is saved until those two answer, and
 names `resume --without` for both of these healthy disks.
 
-What is right: "No command says that nothing is saved while the run saves" (CHANGELOG.md). See 17.6.
+What is right: "No command says that nothing is saved while the run saves" (every-change.md). See 17.6.
 
 CONTROL=1 cuts the machine from the leader alone. It needs root, for network namespaces.
 """

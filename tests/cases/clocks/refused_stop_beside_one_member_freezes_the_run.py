@@ -8,7 +8,7 @@ HOW=links: no node dies, and the machine is cut from the leader and a follower. 
 third node stays out of it for about a minute, in which one failure would halt it.
 
 What is right: "A `stop` that lacks a member now fails with status 1, or `RunError`, and changes nothing", and
-"`stop` from such a machine ends the run, and no longer freezes it" (CHANGELOG.md). This is left of 18.3.
+"`stop` from such a machine ends the run, and no longer freezes it" (every-change.md). See 18.3.
 
 CONTROL=1: the same faults, and no stop is typed. It needs root, for network namespaces.
 """

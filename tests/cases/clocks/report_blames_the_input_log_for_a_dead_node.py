@@ -3,7 +3,7 @@
 What happens: with `--copies 1` the node that computes a module is killed. It is no member of the input log,
 which goes on sealing in time. The other holder takes over after 0.8 s. `report` puts those 800 late ticks
 down to `slow_input_log`, for which the manual advises a longer delay or faster disks. What is right:
-`stopped_module`, "no node was computing it, because one had failed" (reading.md), as it says for a module
+`stopped_module`, "no node was computing it, because one had failed" (report.md), as it says for a module
 without a sensor.
 
 CONTROL=1: the module has no sensor.

@@ -4,8 +4,8 @@ What happens: a brain with a sensor is too large for its nodes, so it falls seco
 resumed to the same end. The ticks whose time had come but which were not saved at the stop, thousands of
 them, are finished later still. `export overruns` lacks them, and `report` and `status` do not count them.
 With OUTAGE=1 the brain is tiny, its two holders are paused for 3 s and then the power is cut: the surviving
-command resumes by itself and ends with status 0, and `report` shows none of those 3 s. What is right: "Ticks
-that finish late are reported as overruns" (the brief); "A late tick is still computed, and is listed by
+command resumes by itself and ends with status 0, and `report` shows none of those 3 s. What is right:
+"A late tick is still computed, and is listed by
 `export overruns`" (promises.md), "and that outlives a crash" (tests/faults/promises.md). A tick whose sample
 was taken by the old clock cannot be on time by the new one.
 

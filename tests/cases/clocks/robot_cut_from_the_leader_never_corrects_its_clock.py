@@ -8,7 +8,7 @@ HOW=drift takes no suspend: the robot's clock is merely slow, and the error grow
 
 What is right: "A connection estimates the run's clock from round trips", now() gives "the newest tick that is
 due by the run's clock" (robots.md), and "Cut off from the leader alone, it starts, and its punctual samples
-are accepted" (CHANGELOG.md).
+are accepted" (every-change.md).
 
 CONTROL=1 cuts the robot from a follower instead. It needs root, for network namespaces.
 """

@@ -5,7 +5,7 @@ What happens: the robot calls `send` in each tick. Its link is down for 20 s, an
 throughout. Once the link is back, about 18,000 samples are never answered and never get a marker. The members
 hang up on the robot again and again, with no word in any log. Its client takes most of a core for redialling
 and resending, and half or more of all new samples are not accepted from then on. What is right: "a marker for
-every late one" (promises.md, and the brief); a client that reconnects goes on by itself.
+every late one" (promises.md); a client that reconnects goes on by itself.
 
 CONTROL=1: the sensor has two channels, so a message has 10,923 samples.
 """

@@ -6,7 +6,7 @@ accepted and it gets actuator values. But wait_until_running() is never true, an
 the guide's loop, yields nothing and raises nothing. So the experiment runs with its loop open.
 
 What is right: ticks() "yields each tick of a paced run as it begins" (python.md), and "Cut off from the
-leader alone, it starts" (CHANGELOG.md). An error would do. This is what is left of 18.3.
+leader alone, it starts" (every-change.md). An error would do. This is what is left of 18.3.
 
 CONTROL=1: the robot is cut from the leader, and both followers are there. It needs root, for namespaces.
 """

@@ -5,7 +5,7 @@ On a machine that reaches both other members, but not the leader, it says `runni
 long after. Neither of the members that it hears has a clock.
 
 What is right: `halted` (every node stopped: use `resume`), or else `unknown` (reading.md). "Just after all
-nodes restart, `status` says `halted`, not `running`" (CHANGELOG.md).
+nodes restart, `status` says `halted`, not `running`" (every-change.md).
 
 CONTROL=1 cuts that machine from a follower instead. It needs root, for network namespaces.
 """

@@ -2,8 +2,8 @@
 
 What happens: with `--copies 1`, the computing node is suspended for 0.5 s. Its monotonic clock stands still
 meanwhile, as Linux's does in a suspend. The robot gets the next ticks 0.5 s late. `export overruns` lacks the
-first 10 to 38 of them, which are the latest. What is right: "Ticks that finish late are reported as overruns"
-(the brief).
+first 10 to 38 of them, which are the latest. What is right: "A late tick is still computed, and is listed by
+`export overruns`" (promises.md).
 
 CONTROL=1: the node is only paused, and its clock goes on.
 """

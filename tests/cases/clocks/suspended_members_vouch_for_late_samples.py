@@ -6,7 +6,7 @@ the deadline is 100 ms. All that it sends during the suspend are told `accepted`
 
 What is right: "A sample that misses its deadline does not act: its sender is told `late`", judged "on the
 leader's clock" (promises.md). "A witness goes by the latest that this clock can possibly show"
-(input-log.md).
+(samples.md).
 
 CONTROL=1: the followers are only paused, and their clocks go on.
 """

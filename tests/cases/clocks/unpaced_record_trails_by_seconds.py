@@ -4,7 +4,7 @@ What happens: two modules run on three nodes with the default two copies, so one
 the others. No fault is made, and `status` has nothing under `degraded`. A client gets a tick's actuator value
 when it is computed, and a follower of the record gets that tick up to 3 or 6 s later. `report`'s own
 `publish_lag_ms` says the same. A bare timer and a bare sync beside it take milliseconds. What is right:
-"While the run is healthy, a tick is readable within 200 ms of being computed" (promises.md, and the brief).
+"While the run is healthy, a tick is readable within 200 ms of being computed" (promises.md).
 
 CONTROL=1: `--copies 1`.
 """

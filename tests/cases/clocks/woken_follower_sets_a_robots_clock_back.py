@@ -5,7 +5,7 @@ is suspended. It answers the status requests that have waited before it notices 
 clock. The robot believes it: `tick()` goes back by most of the suspend's length, until the next reading.
 The robot's machine, the leader and the other follower were awake all the time.
 
-What is right: `tick()` does not go back, and a follower that wakes "forgets the time" (input-log.md).
+What is right: `tick()` does not go back, and a follower that wakes "forgets the time" (samples.md).
 
 CONTROL=1: the follower is only paused, and its clock goes on. It needs root, for network namespaces.
 """

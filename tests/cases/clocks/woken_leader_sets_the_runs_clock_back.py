@@ -7,7 +7,7 @@ clock: every later tick comes seconds late for good and is no overrun, and sampl
 deadline are accepted. This is `woken_member_sets_the_runs_clock_back` for a former leader.
 
 What is right: "Ticks that were overdue at a stop or an outage, or after a suspend, are overruns"
-(CHANGELOG.md). The clock "can shift by up to half a round trip at a take-over" (promises.md).
+(every-change.md). The clock "can shift by up to half a round trip at a take-over" (promises.md).
 
 CONTROL=1: the leader is only paused, and its clock goes on.
 """

@@ -6,7 +6,7 @@ Every later tick comes about a second after it was due, for good. The ticks that
 are no overruns but for a few, and samples that left 200 ms past their deadline are accepted.
 
 What is right: "Ticks that were overdue at a stop or an outage, or after a suspend, are overruns"
-(CHANGELOG.md). The clock "can shift by up to half a round trip at a take-over" (promises.md).
+(every-change.md). The clock "can shift by up to half a round trip at a take-over" (promises.md).
 
 CONTROL=1: the follower is only paused, and its clock goes on.
 """

@@ -5,7 +5,7 @@ Five nodes. After a power cut one member is gone, and the first of the two other
 members and a sound spare are there. `resume --without GONE` fails, every time, and advises giving up the full
 node too, as a second lost disk.
 
-Right: the full node was no member, so the command begins again without it (docs/internals/input-log.md,
+Right: the full node was no member, so the command begins again without it (docs/internals/founding.md,
 "Founding it anew", step 4). The control has room on that disk.
 """
 

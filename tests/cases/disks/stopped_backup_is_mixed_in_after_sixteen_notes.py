@@ -2,8 +2,8 @@
 since, the node is taken for sound, mixes the two logs, votes, and exits with "malformed data". No reader
 names a conflict.
 
-Right (CHANGELOG): "A node from a backup that was started or stopped neither ends the other members nor mixes
-its log with theirs. Readers name the two histories." In the control, node c restarts twice and not ten times.
+Right (every-change.md): "A node from a backup that was started or stopped neither ends the other members nor
+mixes its log with theirs. Readers name the two histories." In the control, node c restarts only twice.
 
 Cause: history_of() gives only the last 16 notes, and has_a_note_of_its_own() ignores what lies before the
 other's notes_from. A stop begins no clock, so nothing else tells the two apart, and the leader appends to the

@@ -7,7 +7,7 @@ then ends without an error or a warning. So the whole experiment runs with its l
 waits in the same call.
 
 Right: ticks() yields each tick, "from now to the end"; a client "turns to other nodes by itself, without a
-gap"; a leader whose connection to the client is down "costs no sample" (python.md, client.md, input-log.md).
+gap"; a leader whose connection to the client is down "costs no sample" (python.md, client.md, samples.md).
 An error would do.
 
 It needs root, for a network namespace with a packet filter. The control cuts the robot from a follower
