@@ -78,6 +78,17 @@ void restore(Files& files, RunId run, const PutTail& request) {
   if (request.tail.checkpoint) files.rename(path, path_with(layout::kKeptPrefix));
 }
 
+// None unless the chunk is there and whole.
+std::optional<Digest> last_digest(Files& files, RunId run, ModuleId module, Tick start) {
+  std::size_t items = 0;
+  Bytes last;
+  const auto keep_last = [&](ByteView item) {
+    if (++items == items_per_chunk(module)) last.assign(item.begin(), item.end());
+  };
+  if (!visit_chunk(files, run, module, start, keep_last)) return std::nullopt;
+  return decode_record_block(last).digest;
+}
+
 template <class Item>
 std::vector<std::vector<Item>> in_portions(std::vector<Item> items, const auto& size_of) {
   constexpr std::size_t kPortionBytes = 4 << 20;
@@ -119,21 +130,21 @@ ForkAnswer get_snapshots(Files& files, const Setup& setup, const GetSnapshots& r
 
 std::vector<std::uint8_t> link_chunks(const std::function<Files&(Tick)>& from, Files& to, RunId fork,
                                       const ShareChunks& request) {
-  constexpr Tick kMostChunks = 1 << 24;
-  MYELIN_WELL_FORMED(request.from >= 0 && request.from % kChunkTicks == 0 && request.from <= request.to &&
-                     (request.to - request.from) / kChunkTicks <= kMostChunks &&
+  MYELIN_WELL_FORMED(request.from >= 0 && request.from <= kMaxTick && request.from % kChunkTicks == 0 &&
                      request.module != kLogStream);
   Files::Links links;
   std::vector<std::uint8_t> linked;
-  for (Tick start = request.from; start < request.to; start += kChunkTicks) {
+  for (const std::optional<Digest>& digest : request.digests) {
+    const Tick start = request.from + std::ssize(linked) * kChunkTicks;
     Files& source = from(start);
     const std::string path = layout::chunk(request.parent, request.module, start);
     const RunId writer = writer_of(request.ancestors, fork, start);
     // What the parent has inherited may be a copy with its own salt, as in a gathered run.
     const auto fits = [&] {
-      return writer == request.parent || is_chunk_by(source, path, writer, request.module, start);
+      return is_chunk_by(source, path, writer, request.module, start) &&
+             last_digest(source, request.parent, request.module, start) == digest;
     };
-    linked.push_back(!source.is_unsynced(path) && if_readable(fits) ? 1 : 0);
+    linked.push_back(digest && !source.is_unsynced(path) && if_readable(fits) ? 1 : 0);
     if (linked.back() != 0)
       links.emplace_back(source.location(path), layout::chunk(fork, request.module, start));
   }
@@ -144,14 +155,6 @@ std::vector<std::uint8_t> link_chunks(const std::function<Files&(Tick)>& from, F
 
 std::vector<std::uint8_t> share_chunks(Files& from, Files& to, RunId fork, const ShareChunks& request) {
   note_ancestors(to, fork, request.ancestors);
-  const auto is_current = [&] {
-    if (!from.exists(layout::record(request.parent, request.module))) return false;
-    // A gathered run's folders have none.
-    if (!from.exists(layout::setup(request.parent))) return request.generation == 0;
-    const std::optional<Setup> setup = read_setup(from, request.parent);
-    return setup && setup->generation == request.generation;
-  };
-  if (!if_readable(is_current)) return {};
   return link_chunks([&](Tick /*start*/) -> Files& { return from; }, to, fork, request);
 }
 

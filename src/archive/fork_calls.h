@@ -54,16 +54,16 @@ struct PutSnapshot {
   MYELIN_FIELDS(number, snapshot)
 };
 
-// Links those of a module's chunks that the disk has of the fork's parent. Like the above, it is refused
-// once the fork has begun.
+// Links those of a module's chunks that the disk has of the fork's parent, if they are whole and end in the
+// given digests: an id may stand for several histories. Like the above, it is refused once the fork has
+// begun.
 struct ShareChunks {
   RunId parent = 0;
-  std::uint32_t generation = 0;  // the parent's. A disk that has missed it may have ticks that were given up
   std::vector<Ancestor> ancestors;
   ModuleId module = 0;
   Tick from = 0;
-  Tick to = 0;
-  MYELIN_FIELDS(parent, generation, ancestors, module, from, to)
+  std::vector<std::optional<Digest>> digests;  // by chunk. One without is not linked
+  MYELIN_FIELDS(parent, ancestors, module, from, digests)
 };
 
 // Only for a run that the disk has a setup of: part of a module that a command has recomputed. A "page" may

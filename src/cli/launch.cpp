@@ -210,7 +210,6 @@ class NamedDisk final : public NodeDisk {
       throw UnfitNode(error.what(), node_);
     }
   }
-  std::string address() const override { return disk_->address(); }
   std::launch launch() const override { return disk_->launch(); }
 
  private:

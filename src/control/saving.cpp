@@ -169,8 +169,8 @@ Entry next_save(const RunContext& context, const Progress& progress, const Failu
     all.blames.insert(all.blames.end(), block->blames.begin(), block->blames.end());
     all.loops.insert(all.loops.end(), block->loops.begin(), block->loops.end());
     if (all.packed_overruns.size() > kMostOverrunBytes) break;
-    // A fork from there takes over whole entries.
-    if (std::ranges::binary_search(context.run->options.snapshots, to)) break;
+    // A fork from a snapshot takes over whole entries, and knows each chunk by its last digest.
+    if (to % kChunkTicks == 0 || std::ranges::binary_search(context.run->options.snapshots, to)) break;
   }
   if (all.spikes_by_block.size() <= kBlocksOfAShortSave) all.spikes_by_block.clear();
   return all.to == all.from ? Entry{} : Entry{std::move(all)};

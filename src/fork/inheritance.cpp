@@ -68,14 +68,29 @@ Tick start_of(const Snapshot& snapshot) { return round_down(snapshot.checkpoint-
 
 class PastWriter {
  public:
-  PastWriter(const Setup& fork, const NodeDisks& disks, const ParentRecord& parent)
-      : fork_(fork), disks_(disks), parent_(parent) {}
+  PastWriter(const Setup& fork, const NodeDisks& disks, const ParentRecord& parent,
+             const std::vector<Snapshot>& snapshots)
+      : fork_(fork),
+        disks_(disks),
+        parent_(parent),
+        snapshots_(snapshots),
+        log_(fork, snapshots,
+             [this](archive::ForkRequest request) { store(fork_.plan.members, std::move(request)); }) {}
 
-  void share(const ParentDisks& kin, const std::vector<Snapshot>& snapshots) {
-    std::vector<Tick> ends(snapshots.size());
-    std::ranges::transform(snapshots, ends.begin(), start_of);
-    shared_ = share_chunks(fork_, disks_, kin, kept_, ends);
+  // It comes first, since its digests say which chunks are the parent's.
+  void take_log() {
+    for (const Snapshot& snapshot : snapshots_)
+      digests_.emplace_back(std::max<Tick>(start_of(snapshot) - kept_, 0) / kChunkTicks);
+    PastEnd end(parent_.progress, fork_.options.forked_at.value());
+    parent_.for_each_entry([&](Entry entry) {
+      if (const auto* save = std::get_if<entry::Save>(&entry)) note_digests(*save);
+      end.take(entry);
+      log_.take(std::move(entry));
+      return !end.passed();
+    });
   }
+
+  void share(const ParentDisks& kin) { shared_ = share_chunks(fork_, disks_, kin, kept_, digests_); }
 
   // Chunk by chunk, since a parent with `--keep` may have to recompute them, for all modules together.
   void take_modules(std::span<const Snapshot> snapshots) {
@@ -95,6 +110,7 @@ class PastWriter {
         if (chunk >= start_of(snapshot) || !next_chunk) continue;
         archive::PutChunk whole{snapshot.checkpoint->module, chunk, next_chunk()};
         previous = decode_record_block(whole.items.back()).digest;
+        check_digest(whole.stream, chunk, previous);
         const Homes homes = lacking(whole.stream, chunk);
         if (chunk >= kept_ && !homes.empty())
           fork_.options.archive_replicated ? store_in_archive(std::move(whole))
@@ -122,23 +138,33 @@ class PastWriter {
     store(homes, archive::PutTail{std::move(tail)});
   }
 
-  void take_log(const std::vector<Snapshot>& snapshots, std::span<const entry::Seal> planned) {
-    InheritedLog log(fork_, snapshots,
-                     [&](archive::ForkRequest request) { store(fork_.plan.members, std::move(request)); });
-    PastEnd end(parent_.progress, fork_.options.forked_at.value());
-    parent_.for_each_entry([&](Entry entry) {
-      end.take(entry);
-      log.take(std::move(entry));
-      return !end.passed();
-    });
-    log.finish(planned);
+  void finish(std::span<const entry::Seal> planned) {
+    log_.finish(planned);
+    await_writes(0);
   }
 
+ private:
   void await_writes(std::size_t left) {
     for (; writes_.size() > left; writes_.pop_front()) writes_.front().get();
   }
 
- private:
+  void note_digests(const entry::Save& save) {
+    if (save.to <= kept_ || save.to % kChunkTicks != 0) return;
+    const auto chunk = static_cast<std::size_t>((save.to - kept_) / kChunkTicks - 1);
+    for (ModuleId module = 0; module < digests_.size(); ++module) {
+      if (chunk < digests_[module].size()) digests_[module][chunk] = save.digests.at(module);
+    }
+  }
+
+  void check_digest(ModuleId module, Tick chunk, Digest last) const {
+    if (chunk < kept_ || digests_[module][(chunk - kept_) / kChunkTicks].value_or(last) == last) return;
+    throw RunError(
+        fmt::format("the parent's record of module {} in ticks {} to {} is not the one that its input log "
+                    "has saved, so a "
+                    "disk holds another history of that run. No fork was made",
+                    fork_.model.part_name(module), chunk, chunk + kChunkTicks - 1));
+  }
+
   Homes lacking(ModuleId module, Tick chunk) const {
     return shared_[module].lacking(fork_.plan.homes[module], chunk);
   }
@@ -176,7 +202,10 @@ class PastWriter {
   const Setup& fork_;
   const NodeDisks& disks_;
   const ParentRecord& parent_;
+  const std::vector<Snapshot>& snapshots_;
+  InheritedLog log_;
   const Tick kept_ = kept_from(fork_.options, round_down(fork_.options.forked_at.value(), kBlockTicks));
+  ChunkDigests digests_;              // from `kept_` on
   std::vector<SharedChunks> shared_;  // by module
   std::deque<std::future<void>> writes_;
 };
@@ -185,14 +214,14 @@ class PastWriter {
 
 void inherit(const Setup& fork, const NodeDisks& disks, const ParentRecord& parent, const ParentDisks& kin,
              const std::vector<Snapshot>& snapshots, std::span<const entry::Seal> planned) {
-  PastWriter writer(fork, disks, parent);
-  writer.share(kin, snapshots);
+  PastWriter writer(fork, disks, parent, snapshots);
+  writer.take_log();
+  writer.share(kin);
   // Each open stream holds megabytes.
   const std::size_t at_once = fork.options.keep > 0 ? snapshots.size() : 1;
   for (std::size_t first = 0; first < snapshots.size(); first += at_once)
     writer.take_modules(std::span(snapshots).subspan(first, at_once));
-  writer.take_log(snapshots, planned);
-  writer.await_writes(0);
+  writer.finish(planned);
 }
 
 std::uint64_t count_later_interventions(const Model& model, const ParentRecord& parent, Tick at) {

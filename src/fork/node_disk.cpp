@@ -145,7 +145,6 @@ class RemoteDisk final : public NodeDisk, Actor {
     }
     return decode<archive::ForkAnswer>(answer);
   }
-  std::string address() const override { return fmt::format("{}:{}", node_.host, node_.port); }
 
  private:
   struct Turn {

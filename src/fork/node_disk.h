@@ -15,8 +15,6 @@ class NodeDisk {
   virtual archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) = 0;
   // Null unless this process has the folder itself.
   virtual Files* files() { return nullptr; }
-  // Where its node is reached. Empty if this process reads the folder itself.
-  virtual std::string address() const { return {}; }
   // For calls that need not wait for each other.
   virtual std::launch launch() const { return std::launch::async; }
 };

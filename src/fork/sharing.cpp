@@ -2,6 +2,7 @@
 
 #include "client/cluster/renumbering.h"
 #include "client/folder/archive_files.h"
+#include "platform/posix/interruption.h"
 #include "protocol/failure_domains.h"
 #include "store/ancestors.h"
 #include "store/layout.h"
@@ -14,11 +15,11 @@ using Linked = std::vector<std::uint8_t>;
 class ModuleSharing {
  public:
   ModuleSharing(const Setup& fork, const NodeDisks& disks, const ParentDisks& parent, ModuleId module,
-                Tick from, Tick to)
+                Tick from, std::vector<std::optional<Digest>> digests)
       : fork_(fork),
         disks_(disks),
         parent_(parent),
-        request_{parent.setup->id, parent.setup->generation, fork.options.ancestors, module, from, to} {}
+        request_{parent.setup->id, fork.options.ancestors, module, from, std::move(digests)} {}
 
   SharedChunks share() {
     const bool replicated = fork_.options.archive_replicated;
@@ -36,31 +37,42 @@ class ModuleSharing {
   }
 
  private:
+  // A few chunks at a time, since each is read. There is one call at least, which notes the fork's ancestors.
+  Linked in_batches(const auto& link) const {
+    constexpr std::size_t kChunksAtOnce = 64;
+    archive::ShareChunks batch{request_.parent, request_.ancestors, request_.module};
+    Linked linked;
+    do {
+      if (interrupted()) throw RunError("interrupted; nothing was kept");
+      const std::size_t done = linked.size();
+      const std::size_t count = std::min(kChunksAtOnce, request_.digests.size() - done);
+      const auto digests = std::span(request_.digests).subspan(done, count);
+      batch.from = request_.from + std::ssize(linked) * kChunkTicks;
+      batch.digests.assign(digests.begin(), digests.end());
+      std::ranges::copy(link(batch), std::back_inserter(linked));
+      linked.resize(done + count);
+    } while (linked.size() < request_.digests.size());
+    return linked;
+  }
+
   Linked link_in_archive() const {
     if (fork_.options.archive.empty() || parent_.setup->options.archive.empty()) return {};
     return if_readable([&] {
       ArchiveFolder from = open_archive(ArchivePlace::of(*parent_.setup));
       ArchiveFolder to = open_archive(ArchivePlace::of(fork_));
-      return archive::link_chunks(std::bind_front(&ArchiveFolder::of_chunk, &from), to.of_chunk(0), fork_.id,
-                                  request_);
+      return in_batches(std::bind_front(archive::link_chunks,
+                                        std::bind_front(&ArchiveFolder::of_chunk, &from),
+                                        std::ref(to.of_chunk(0)), fork_.id));
     });
-  }
-
-  // Only a disk that the parent is read from. On another, the parent's id may stand for another history: a
-  // gathered copy has the id of its original, which may since have been set back.
-  Linked link_through_node(NodeDisk& home) const {
-    archive::ShareChunks request = request_;
-    // The node still has to note the fork's ancestors.
-    if (std::ranges::count(parent_.disks, home.address(), &NodeDisk::address) == 0) request.to = request.from;
-    return home.call(fork_.id, request).linked;
   }
 
   // On this machine any of the parent's folders will do, but each only once: one file is one copy.
   Linked link_on(NodeDisk& home) {
     Files* target = home.files();
-    if (target == nullptr) return link_through_node(home);
+    if (target == nullptr)
+      return in_batches([&](const archive::ShareChunks& batch) { return home.call(fork_.id, batch).linked; });
     note_ancestors(*target, fork_.id, request_.ancestors);
-    while (request_.from < request_.to && next_source_ < parent_.disks.size()) {
+    while (!request_.digests.empty() && next_source_ < parent_.disks.size()) {
       Files* source = parent_.disks[next_source_++]->files();
       const auto has = [&](Tick chunk) {
         return source->exists(layout::chunk(request_.parent, request_.module, chunk));
@@ -68,10 +80,11 @@ class ModuleSharing {
       const auto keeps_record = [&] {
         return !parent_.setup->options.archive.empty()
                    ? source->exists(layout::record(request_.parent, request_.module))
-                   : has(request_.to - kChunkTicks);
+                   : has(request_.from + (std::ssize(request_.digests) - 1) * kChunkTicks);
       };
       if (source != nullptr && if_readable(keeps_record))
-        return archive::share_chunks(*source, *target, fork_.id, request_);
+        return in_batches(
+            std::bind_front(archive::share_chunks, std::ref(*source), std::ref(*target), fork_.id));
     }
     return {};
   }
@@ -96,22 +109,21 @@ Homes SharedChunks::lacking(const Homes& homes, Tick chunk) const {
 }
 
 std::vector<SharedChunks> share_chunks(const Setup& fork, const NodeDisks& disks, const ParentDisks& parent,
-                                       Tick from, std::span<const Tick> ends) {
+                                       Tick from, const ChunkDigests& digests) {
   constexpr std::size_t kModulesAtOnce = 16;
   std::vector<SharedChunks> shared;
   std::deque<std::future<SharedChunks>> sharing;
   const auto await = [&](std::size_t left) {
     for (; sharing.size() > left; sharing.pop_front()) shared.push_back(sharing.front().get());
   };
-  for (ModuleId module = 0; parent.setup && !fork.options.ancestors.empty() && module < ends.size();
+  for (ModuleId module = 0; parent.setup && !fork.options.ancestors.empty() && module < digests.size();
        ++module) {
     await(kModulesAtOnce - 1);
-    sharing.push_back(
-        std::async(disks[fork.plan.homes[module][0]]->launch(), &ModuleSharing::share,
-                   ModuleSharing(fork, disks, parent, module, from, std::max(from, ends[module]))));
+    sharing.push_back(std::async(disks[fork.plan.homes[module][0]]->launch(), &ModuleSharing::share,
+                                 ModuleSharing(fork, disks, parent, module, from, digests[module])));
   }
   await(0);
-  shared.resize(ends.size());
+  shared.resize(digests.size());
   return shared;
 }
 

@@ -20,9 +20,13 @@ struct SharedChunks {
   Homes lacking(const Homes& homes, Tick chunk) const;
 };
 
-// By module: its chunks from `from` to its entry in `ends`. Throws RunError.
+// By module, and then by chunk from some tick on: the digest at its end, if the parent's input log has that.
+using ChunkDigests = std::vector<std::vector<std::optional<Digest>>>;
+
+// By module: its chunks from `from` on, which are read to see that they are sound and have those digests.
+// Throws RunError.
 std::vector<SharedChunks> share_chunks(const Setup& fork, const NodeDisks& disks, const ParentDisks& parent,
-                                       Tick from, std::span<const Tick> ends);
+                                       Tick from, const ChunkDigests& digests);
 
 // Puts a fork's modules on the nodes that keep its parent's record, if it has them all. `nodes` are those
 // that `placement` counts by.

@@ -66,6 +66,30 @@ def test_a_parents_chunk_from_after_the_fork_does_not_pass_for_the_forks(myelin,
     assert "no good copy" in myelin("verify", "child", status=1).stdout
 
 
+def copies_of_second_chunk(myelin, run):
+    return sorted(myelin.folder.glob(f"{run}/nodes/*/*/record/0/*/00000001"))
+
+
+def damage(file):
+    content = bytearray(file.read_bytes())
+    content[len(content) // 2] ^= 0xFF
+    file.write_bytes(content)
+
+
+def test_a_fork_takes_a_good_copy_of_each_chunk_or_is_refused(myelin, model):
+    at = 4 * CHUNK + 500
+    myelin.run(model, "parent", at)
+    first, second = copies_of_second_chunk(myelin, "parent")
+    damage(first)
+    fork(myelin, "parent", "child", at=at, ticks=at + 100)
+    assert first.stat().st_ino not in files(myelin, "child").values()
+    myelin("verify", "child")
+    damage(second)
+    refused = myelin("fork", "parent", "--at", at, "--out", "other", "--ticks", at + 100, *FAST, status=1)
+    assert "4096" in refused.stderr
+    assert not (myelin.folder / "other").exists()
+
+
 def test_a_parent_that_drops_chunks_leaves_them_to_its_fork(myelin, model):
     myelin.run(model, "parent", TICKS, "--keep", 0.2)
     expected = past(myelin, "parent")

@@ -10,7 +10,7 @@ namespace {
 
 class SimulatedDisk final : public NodeDisk {
  public:
-  SimulatedDisk(Files* files, std::size_t node) : files_(files), node_(node) {}
+  explicit SimulatedDisk(Files* files) : files_(files) {}
 
   archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) override {
     if (files_ == nullptr) throw RunError("the machine is lost");
@@ -18,17 +18,15 @@ class SimulatedDisk final : public NodeDisk {
       if (const auto answer = job.step(*files_)) return decode<archive::ForkAnswer>(encode(*answer));
     }
   }
-  std::string address() const override { return std::to_string(node_); }
   std::launch launch() const override { return std::launch::deferred; }
 
  private:
   Files* files_;
-  std::size_t node_;
 };
 
 NodeDisks node_disks(const std::vector<Files*>& disks) {
   NodeDisks all;
-  for (Files* files : disks) all.push_back(std::make_unique<SimulatedDisk>(files, all.size()));
+  for (Files* files : disks) all.push_back(std::make_unique<SimulatedDisk>(files));
   return all;
 }
 

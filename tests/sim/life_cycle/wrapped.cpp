@@ -47,7 +47,6 @@ class OnThisThread final : public NodeDisk {
   archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) override {
     return disk_->call(run, request);
   }
-  std::string address() const override { return disk_->address(); }
   std::launch launch() const override { return std::launch::deferred; }
 
  private:

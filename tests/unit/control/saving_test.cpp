@@ -53,6 +53,15 @@ TEST_F(SavingTest, TheMarkIsTheLeastOverModulesOfWhatTwoHoldersHaveSynced) {
   EXPECT_EQ(mark(), 0);
 }
 
+TEST_F(SavingTest, TheLogGetsTheDigestsAtEachChunksEnd) {
+  context.progress.end = 2 * kChunkTicks;
+  context.progress.saved = kChunkTicks - kBlockTicks;
+  for (auto& [node, by_module] : copies) {
+    for (auto& [module, copy] : by_module) synced(module, node, kChunkTicks + kBlockTicks);
+  }
+  EXPECT_EQ(mark(), kChunkTicks);
+}
+
 TEST_F(SavingTest, OnlyHoldersOnDifferentMachinesCount) {
   synced(0, 1, 0);
   synced(0, 2, 64);
@@ -127,10 +136,12 @@ TEST_F(SavingTest, TheLastBlockIsSavedUpToTheEndOfTheRun) {
 }
 
 TEST_F(SavingTest, ABacklogOfLateTicksIsSavedInSeveralEntries) {
-  constexpr Tick kBacklog = 400 * kBlockTicks;
+  // Within one chunk, whose end would also end an entry. Uneven times take more bytes.
+  constexpr Tick kBacklog = kChunkTicks;
+  MostlyNarrow lateness_us;
+  for (Tick tick = 0; tick < kBlockTicks; ++tick) lateness_us.push_back(tick % 2 == 0 ? 50 : 20'000);
   for (const auto& [module, node] : {std::pair{0, 0}, {0, 1}, {1, 1}, {1, 2}}) {
-    for (BlockSummary& block : synced(module, node, kBacklog).blocks)
-      block.lateness_us.assign(kBlockTicks, 50);
+    for (BlockSummary& block : synced(module, node, kBacklog).blocks) block.lateness_us = lateness_us;
   }
   context.progress.saved = mark();
   EXPECT_GT(context.progress.saved, 0);

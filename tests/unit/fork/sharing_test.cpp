@@ -1,5 +1,6 @@
 #include "fork/sharing.h"
 
+#include "fork/inheritance.h"
 #include "store/ancestors.h"
 #include "store/chunks.h"
 #include "store/layout.h"
@@ -9,61 +10,107 @@
 namespace myelin {
 namespace {
 
-// Without an address, it is a folder that the command reads itself.
-class DiskAt final : public NodeDisk {
+class NodesDisk final : public NodeDisk {
  public:
-  DiskAt(Files& files, std::string address) : files_(files), address_(std::move(address)) {}
+  explicit NodesDisk(Files& files) : files_(files) {}
 
   archive::ForkAnswer call(RunId run, const archive::ForkRequest& request) override {
     return archive::serve(files_, run, request);
   }
-  std::string address() const override { return address_; }
   std::launch launch() const override { return std::launch::deferred; }
 
  private:
   Files& files_;
-  std::string address_;
 };
+
+// More chunks than one call links.
+constexpr Tick kChunks = 70;
 
 class SharingTest : public ::testing::Test, protected testing::LoneNode {
  protected:
   SharingTest() {
-    write_chunk(files(), parent.id, 0, 0, std::vector<Bytes>(items_per_chunk(0), Bytes(8, 1)));
+    for (Tick chunk = 0; chunk < kChunks; ++chunk) {
+      write(chunk, 100 + chunk);
+      digests.emplace_back(100 + chunk);
+    }
     write_setup(files(), parent.id, setup_file(parent));
     ++fork.id;
-    fork.options.ancestors = {{parent.id, kChunkTicks}};
+    fork.options.ancestors = {{parent.id, kChunks * kChunkTicks}};
   }
 
-  // Whether the fork's home, "node:1", links the chunk that it has under the parent's id.
-  bool links_if_parent_is_at(const std::string& address) {
-    const NodeDisks disks(fork.nodes.size(), std::make_shared<DiskAt>(files(), "node:1"));
-    const ParentDisks kin{std::make_shared<myelin::Setup>(parent),
-                          {std::make_shared<DiskAt>(files(), address)}};
-    const Homes lacking =
-        share_chunks(fork, disks, kin, 0, std::array{kChunkTicks})[0].lacking(fork.plan.homes[0], 0);
+  void write(Tick chunk, Digest last) {
+    std::vector<Bytes> items(items_per_chunk(0), encode_record_block({.digest = 1}));
+    items.back() = encode_record_block({.digest = last});
+    write_chunk(files(), parent.id, 0, chunk * kChunkTicks, items);
+  }
+
+  // The chunks that the fork's home does not link. The parent is read from that node too.
+  std::vector<Tick> left_to_copy() {
+    const NodeDisks disks(fork.nodes.size(), std::make_shared<NodesDisk>(files()));
+    const SharedChunks shared =
+        share_chunks(fork, disks, {std::make_shared<myelin::Setup>(parent), disks}, 0, {digests})[0];
     EXPECT_EQ(writer_of(files(), fork.id, 0, 0), parent.id);
-    const bool linked = files().exists(layout::chunk(fork.id, 0, 0));
-    EXPECT_EQ(lacking.size() < 2, linked);
-    return linked;
+    std::vector<Tick> left;
+    for (Tick chunk = 0; chunk < kChunks; ++chunk) {
+      const bool linked = files().exists(layout::chunk(fork.id, 0, chunk * kChunkTicks));
+      EXPECT_EQ(shared.lacking(fork.plan.homes[0], chunk * kChunkTicks).size() < 2, linked);
+      if (!linked) left.push_back(chunk);
+    }
+    return left;
   }
 
   const myelin::Setup parent = testing::example_setup();
   myelin::Setup fork = parent;
+  std::vector<std::optional<Digest>> digests;
 };
 
-TEST_F(SharingTest, ANodeThatTheParentIsReadFromLinks) { EXPECT_TRUE(links_if_parent_is_at("node:1")); }
-
-TEST_F(SharingTest, ANodeLinksNothingForAGatheredCopyOfItsRun) { EXPECT_FALSE(links_if_parent_is_at("")); }
-
-TEST_F(SharingTest, ANodeLinksNothingForARunWithThatIdElsewhere) {
-  EXPECT_FALSE(links_if_parent_is_at("other:1"));
+TEST_F(SharingTest, ChunksThatEndInTheLogsDigestsAreLinked) {
+  EXPECT_EQ(left_to_copy(), std::vector<Tick>{});
 }
 
-TEST_F(SharingTest, ANodeInALaterGenerationLinksNothing) {
-  myelin::Setup later = parent;
-  later.generation = 1;
-  files().replace(layout::setup(parent.id), setup_file(later));
-  EXPECT_FALSE(links_if_parent_is_at("node:1"));
+TEST_F(SharingTest, AChunkOfAnotherHistoryIsNotLinked) {
+  write(3, 7);
+  write(66, 7);
+  EXPECT_EQ(left_to_copy(), (std::vector<Tick>{3, 66}));
+}
+
+TEST_F(SharingTest, AChunkWhoseEndTheLogHasNoDigestOfIsNotLinked) {
+  digests[5].reset();
+  EXPECT_EQ(left_to_copy(), std::vector<Tick>{5});
+}
+
+TEST_F(SharingTest, ADamagedOrMissingChunkIsNotLinked) {
+  const std::string path = layout::chunk(parent.id, 0, 2 * kChunkTicks);
+  Bytes file = files().read(path);
+  file[file.size() / 2] ^= 1;
+  files().replace(path, file);
+  files().remove(layout::chunk(parent.id, 0, 4 * kChunkTicks));
+  EXPECT_EQ(left_to_copy(), (std::vector<Tick>{2, 4}));
+}
+
+TEST_F(SharingTest, AChunkOfAnotherHistoryIsNotCopiedEither) {
+  fork.options.forked_at = 3 * kChunkTicks;
+  write(1, 7);
+  std::vector<Bytes> log;
+  for (Tick chunk = 0; chunk < 3; ++chunk) {
+    const Digest digest = digests[chunk].value();
+    log.push_back(encode_entry(
+        entry::Save{.from = chunk * kChunkTicks, .to = (chunk + 1) * kChunkTicks, .digests = {digest, 0}}));
+  }
+  const auto read = [&](StreamId stream, std::int64_t from, std::int64_t /*to*/) -> ParentRecord::NextChunk {
+    if (stream == kLogStream) return [&] { return std::exchange(log, {}); };
+    return [&, stream, from]() mutable {
+      return read_chunk(files(), parent.id, stream, std::exchange(from, from + kChunkTicks));
+    };
+  };
+  const NodeDisks disks(fork.nodes.size(), std::make_shared<NodesDisk>(files()));
+  const Snapshot snapshot{std::make_shared<Checkpoint>(Checkpoint{.tick = 3 * kChunkTicks})};
+  EXPECT_THAT(
+      [&] {
+        inherit(fork, disks, {initial_progress(parent), read},
+                {std::make_shared<myelin::Setup>(parent), disks}, {snapshot});
+      },
+      ::testing::ThrowsMessage<RunError>(::testing::HasSubstr("ticks 4096 to 8191 is not the one")));
 }
 
 }  // namespace
