@@ -4,6 +4,7 @@
 
 #include "control/balancing/outlook.h"
 #include "control/repair/memory_budget.h"
+#include "control/repair/spared_past.h"
 
 namespace myelin {
 namespace {
@@ -153,6 +154,8 @@ std::string next_step_of_departure(const RunContext& context, const FailureDetec
     for (const NodeId holder : placement.staying(module)) {
       const CopyStatus* status = detector.status(module, holder);
       if (status == nullptr || status->gap_from >= status->gap_to) continue;
+      // Two other holders have them, so it will not copy them.
+      if (spared_past(context, detector, module, holder) >= status->gap_to) continue;
       return fmt::format("{} lacks old ticks of module {}", context.run->nodes[holder].name,
                          context.run->model.part_name(module));
     }
