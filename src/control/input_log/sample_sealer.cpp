@@ -93,6 +93,7 @@ void SampleSealer::follow_clock() {
   overdue_.clear();
   witnessed_ = passed_ = {};
   hearing_.reset();
+  sat_out_.clear();
   summons_ = {};
 }
 
@@ -118,6 +119,7 @@ void SampleSealer::receive(Peer from, msg::Offers& offers) {
   watch_gaps();
   if (offers.asked != 0 && is_client(from)) gaps_.hear(from, offers.asked);
   if (!is_client(from) && offers.clock == clock_) {
+    std::erase(sat_out_, from);
     if (!spec_.takes_interventions()) hear_mentions(from, offers);
     if (from == log_.leader()) wanted_.insert(offers.wanted.begin(), offers.wanted.end());
     if (offers.asked != 0) receive_in_hearing(from, offers);
@@ -512,6 +514,7 @@ void SampleSealer::poll(bool may_log, std::optional<Tick> sensed, SilentSeals* s
     last_proposed_.reset();
     turns_ = InterventionTurns(ledger_.interventions(sensor_).waiting());
     hearing_.reset();
+    sat_out_.clear();
     awaited_ = {};
     interrupted_ = true;
     changed = true;

@@ -180,6 +180,8 @@ class SampleSealer {
   bool interrupted_ =
       true;  // this member has not led and run all the time since it last looked for an outage
   std::optional<Hearing> hearing_;
+  std::vector<NodeId> sat_out_;  // the last one of this leadership, and have said nothing since
+  Tick heard_until_ = 0;         // the last tick in which it led, and no hearing was open
   Summons summons_;
   AwaitedSamples awaited_;
   std::set<Tick> wanted_;  // by the leader

@@ -61,11 +61,20 @@ void SampleSealer::hold_hearing() {
     std::vector<NodeId> others = log_.members();
     std::erase(others, context_.self);
     // A take-over that was only a little slow must not take twice as long for that.
-    hearing_.emplace(std::move(others), context_.now,
-                     std::min(outage, 2 * (outage - kOutageTicks)) * kTickLength);
+    const auto patience = [](Tick ticks) {
+      return std::min(ticks, 2 * (ticks - kOutageTicks)) * kTickLength;
+    };
+    hearing_.emplace(std::move(others), context_.now, patience(outage));
+    hearing_->expect_less_of(std::move(sat_out_), patience(watched_ - heard_until_));
   }
-  if (!hearing_ || !hearing_->goes_on(context_.now, [&] { return lacks_a_witness(); }))
-    return hearing_.reset();
+  if (hearing_ && !hearing_->goes_on(context_.now, [&] { return lacks_a_witness(); })) {
+    sat_out_ = hearing_->unheard();
+    hearing_.reset();
+  }
+  if (!hearing_) {
+    heard_until_ = watched_;
+    return;
+  }
   for (const NodeId member : hearing_->summon(context_.now))
     context_.send(member, msg::Offers{.sensor = sensor_, .clock = clock_, .asked = hearing_->id()});
 }

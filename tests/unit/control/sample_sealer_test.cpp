@@ -443,6 +443,55 @@ TEST_F(SampleSealerTest, ASampleInDoubtHoldsTheSealUpForTwoSecondsAtMost) {
   EXPECT_THAT(answers(), ElementsAre("100 late"));
 }
 
+// Member 2 has sat a hearing out. The leader has not sealed since, and is still seconds behind.
+class AbsentMemberTest : public SampleSealerTest {
+ protected:
+  AbsentMemberTest() {
+    log.reign = 0;
+    wait(9000);
+    offer(8900);
+    testify(1, lead_after_outage(), {});
+    run_for(2001 * kTickLength, [&] { sealer.poll(false); });
+  }
+  // Returns the number of the hearing that follows. Member 1 has nothing to tell.
+  Nanos stall(Tick ticks) {
+    sent.clear();
+    run_for(ticks * kTickLength, [] {});
+    wait(1);
+    const Nanos hearing = std::get<msg::Offers>(sent.at(0).second).asked;
+    testify(1, hearing, {});
+    return hearing;
+  }
+  bool seals_within(Tick ticks) {
+    const Tick before = sealer.proposed();
+    wait(ticks);
+    return sealer.proposed() > before;
+  }
+};
+
+TEST_F(AbsentMemberTest, AShortStallCostsOnlyAShortWait) {
+  stall(30);
+  EXPECT_TRUE(seals_within(20));
+}
+
+TEST_F(AbsentMemberTest, ItIsAwaitedAsLongAsANewOutageLasted) {
+  stall(1000);
+  EXPECT_FALSE(seals_within(990));
+  EXPECT_TRUE(seals_within(20));
+}
+
+TEST_F(AbsentMemberTest, ItIsAwaitedInFullOnceItHasBeenHeard) {
+  msg::Offers word{.clock = 1, .witnessed = true};
+  sealer.receive(2, word);
+  stall(30);
+  EXPECT_FALSE(seals_within(1990));
+}
+
+TEST_F(AbsentMemberTest, ItIsAwaitedInFullOnceItBeginsToTestify) {
+  testify(2, stall(30), {{{10'990, {1, 2}}}});
+  EXPECT_FALSE(seals_within(1990));
+}
+
 TEST_F(SampleSealerTest, ASampleThatWasLateByAnEarlierClockGetsItsMarker) {
   offer(10, {1, 2}, Kind::kLate);
   wait(30);
