@@ -1,9 +1,9 @@
 """One of three members is dead, under 20 MB of frames a second. The other two stall for 2 s, and then for
-30 ms in each 100. The run falls behind without bound.
+30 ms in each 100. If the stalls also cost elections, as on a busy host, the run stays seconds behind.
 
-Right (samples.md): a dead member is awaited no longer than the outage lasted, and the run catches up. In the
-control all three live.
-Cause: each stall opened a hearing that took the whole backlog for its outage, and so made the next backlog.
+Right (samples.md): the run catches up. In the control all three live.
+Cause: a leader's first hearing takes the whole backlog for its outage, and awaits the dead member for 2 s.
+That makes the next backlog. Only within one leadership is it remembered who sat a hearing out.
 """
 
 import signal
