@@ -103,7 +103,7 @@ class Stint {
 
   // Always from the drive's first tick, so that a restarted rover comes to be exactly where the last one was.
   void drive_in_lockstep() {
-    const Tick first = connection_.setup().options.first_tick;
+    const Tick first = first_live_tick(connection_.setup());
     const std::vector<Tick> unsealed = progress_.sealed;
     const Tick from = rover_.begin_again();
     ActuatorReader wheels = connection_.actuator(kWheelsActuator, std::max(first, from - kLockstepLag));

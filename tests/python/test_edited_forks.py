@@ -187,6 +187,39 @@ def test_a_paced_one_times_only_its_own_ticks(parent, cli):
     assert {tick for tick, *_ in seen("paced", 0)[0]} <= set(range(AT, AT + 100))
 
 
+def steered(probed):
+    model = myelin.Model(seed=1)
+    cells = model.module("motor").population("cells", 20, "IF_curr_exp", params={"i_offset": 1.5})
+    model.sensor("range", cells, channels=2, deadline=10, delay=20)
+    model.actuator("wheels", cells, channels=2, tau=30)
+    if probed:
+        model.probe(cells[:1])
+    return model
+
+
+def test_its_actuators_give_the_tick_that_is_due_and_none_from_before_it(cli):
+    myelin.run(steered(False), "parent", 120, pace=False, threads=1)
+    with (
+        myelin.start_fork("parent", "fork", 120, 150, model=steered(True), **LOCKSTEP) as job,
+        job.connect() as run,
+    ):
+        wheels = run.actuator("wheels")
+        with pytest.raises(TimeoutError):
+            wheels.now(timeout=0.2)
+        for due in (129, 139, 149):
+            run.step(10, {"range": [0, 0]})
+            assert wheels.now()[0] == due
+        with pytest.raises(myelin.InputError, match="the run has ticks 120 to 149, and not 119"):
+            wheels.at(119, timeout=30)
+
+
+def test_the_rover_drives_it_to_its_end_in_lockstep(cli):
+    myelin.run(steered(False), "parent", 129, rover=True, **LOCKSTEP)
+    myelin.fork("parent", "fork", 129, 300, model=steered(True), rover=True, **LOCKSTEP)
+    with myelin.connect("fork") as run:
+        assert run.saved() == 300
+
+
 def test_an_edit_that_would_lose_state_is_refused_with_its_cause(parent, cli):
     larger = myelin.Model()
     larger.module("v1").population("plain", 61, "IF_cond_exp")

@@ -88,6 +88,7 @@ add_test(NAME sim.dense_links_in_parts_with_experiments COMMAND myelin_sim --see
 add_test(NAME sim.dense_links_in_forks COMMAND myelin_sim --forks --seeds 30000020..30000025)
 add_test(NAME sim.edited_models COMMAND myelin_sim --seeds 60000003..60000017)
 add_test(NAME sim.edited_models_with_learning_and_experiments COMMAND myelin_sim --seeds 60006003..60006017)
+add_test(NAME sim.an_actuator_opened_before_an_edited_model_begins COMMAND myelin_sim --seed 66010133)
 add_test(NAME sim.convolution_in_parts_with_experiments COMMAND myelin_sim --seeds 5707003..5707012)
 add_test(NAME sim.cameras COMMAND myelin_sim --seeds 77000000..77000011)
 add_test(NAME sim.cameras_with_experiments COMMAND myelin_sim --seeds 77002003..77002005)

@@ -16,7 +16,7 @@ constexpr Nanos kWaitForFailure = 10 * kSecond;
 
 void check_has_tick(const ClusterView& cluster, Tick tick) {
   const Progress& progress = cluster.progress();
-  const Tick first = cluster.setup().options.first_tick;
+  const Tick first = first_live_tick(cluster.setup());
   if (tick < first || (cluster.certain() && tick >= progress.end))
     throw InputError(fmt::format("the run has ticks {} to {}, and not {}", first, progress.end - 1, tick));
   if (cluster.ended() && tick >= progress.saved)
@@ -69,7 +69,7 @@ void ActuatorLookup::aim(Cursor& cursor, Tick tick) {
   session_->change([&](Client& client) {
     const ClusterView& cluster = client.cluster();
     const Tick from =
-        std::max(std::min(tick, cluster.progress().saved - 1), cluster.setup().options.first_tick);
+        std::max(std::min(tick, cluster.progress().saved - 1), first_live_tick(cluster.setup()));
     cursor = {client.actuator(actuator_, from), from};
   });
 }
@@ -120,7 +120,7 @@ std::optional<ActuatorValue> ActuatorLookup::now(Nanos timeout) {
     const Tick latest = last_due_tick(cluster, local, *stepped_);
     const Tick due =
         not_ahead_of_clock(cluster, local, latest, present_.last ? present_.last->tick : present_.next);
-    if (cluster.ended() && due < cluster.setup().options.first_tick)
+    if (cluster.ended() && due < first_live_tick(cluster.setup()))
       throw RunError("the run ended before its first tick");
     const bool was_full = present_.stream && present_.stream->full();
     // Then it is the stream that has stood still, and the run need not be late.

@@ -129,7 +129,8 @@ void ActuatorStream::poll(Outbox& out, Tick wanted_by_any) {
   if (!cluster_.known()) return;
   // Settled here, not by the holders, so that it is the moment of asking that counts.
   if (next_ == msg::kFromNow) {
-    next_ = cluster_.time(advanced_) ? cluster_.tick(advanced_) : cluster_.progress().saved;
+    const Tick present = cluster_.time(advanced_) ? cluster_.tick(advanced_) : cluster_.progress().saved;
+    next_ = std::max(present, first_live_tick(setup_));
   }
   try {
     fill_from_record(out);
