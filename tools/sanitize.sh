@@ -18,10 +18,10 @@ rm -rf "$reports"
 mkdir "$reports"
 export {ASAN,UBSAN,TSAN}_OPTIONS="log_path=$reports/report:print_stacktrace=1"
 
-# A sanitizer's runtime needs more of the machine than the released program does.
+# A sanitizer's runtime needs more of the machine than the released program does, and the resets need the Python package.
 run_pytest() {
   MYELIN=$build/myelin env --default-signal=INT,HUP .venv/bin/pytest --timeout $((600 * slowdown)) \
-    --ignore tests/system/test_linkage.py "$@"
+    --ignore tests/system/test_linkage.py --ignore tests/faults/test_reset_faults.py "$@"
 }
 
 # fault_tests_on_slow_clock DIVISOR OPTION...
