@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "engine/numerics.h"
 #include "engine/plasticity/exact_kernels.h"
+#include "engine/plasticity/pooled_lessons.h"
 
 namespace myelin::engine {
 namespace {
@@ -37,9 +38,12 @@ class Teacher final : public PlasticityRule {
         input_feed_(context.projection.from, context.origins_of(context.projection.from), input_depth_),
         teacher_feed_(teacher_.from, context.origins_of(teacher_.from), settling.period + teacher_.delay + 2),
         inputs_(context.projection.from.size(), input_depth_),
-        lessons_(teacher_.from.size(), settling.period + 2),
+        pooled_(context.numerics >= 4 && teachers_in_channel_ >= PooledLessons::kFewestTeachers
+                    ? std::make_optional<PooledLessons>(teacher_.channels, settling.period + 2)
+                    : std::nullopt),
+        lessons_(pooled_ ? 0 : teacher_.from.size(), settling.period + 2),
         last_lessons_(scattered_ ? synapses_.shape.targets.size() : teacher_.channels),
-        lists_(teacher_.from.size(), settling.period + 2, context.first_tick) {}
+        lists_(pooled_ ? 0 : teacher_.from.size(), settling.period + 2, context.first_tick) {}
 
   void open(Tick tick, const Intake& /*intake*/) override {
     remember_inputs(tick - synapses_.shape.min_delay);
@@ -54,6 +58,7 @@ class Teacher final : public PlasticityRule {
     MYELIN_WELL_FORMED(lessons.size() == last_lessons_.size());
     last_lessons_ = std::move(lessons);
     inputs_.clear();
+    if (pooled_) pooled_->clear();
     lessons_.clear();
     lists_.clear(tick);
     for (Tick sent = tick - input_depth_; sent < tick - synapses_.shape.min_delay; ++sent)
@@ -97,16 +102,22 @@ class Teacher final : public PlasticityRule {
     std::vector<double> sums;
     std::size_t size = 0;
     std::vector<Tick> inputs;
+    std::vector<double> losses;  // that a lesson would bring in each tick of the stretch
   };
 
   void remember_inputs(Tick sent) { inputs_.add(input_feed_.fired(sent), sent); }
   void remember_lessons(Tick tick) {
     const std::span<const std::uint32_t> fired = teacher_feed_.fired(tick - teacher_.delay);
-    lessons_.add(fired, tick);
-    lists_.prepare_for(tick);
-    lists_.add(0, fired, tick);
-    for (const std::uint32_t teacher : fired) {
+    if (pooled_) {
+      pooled_->add(fired, teachers_in_channel_, tick);
+    } else {
+      lessons_.add(fired, tick);
+      lists_.prepare_for(tick);
+      lists_.add(0, fired, tick);
+    }
+    for (std::uint32_t former = UINT32_MAX; const std::uint32_t teacher : fired) {
       const std::uint32_t channel = teacher / teachers_in_channel_;
+      if (std::exchange(former, channel) == channel) continue;
       if (!scattered_) last_lessons_[channel] = tick;
       for (std::uint32_t index = 0; scattered_ && index < targets_in_channel_; ++index)
         last_lessons_[scattered_->place_of(channel * targets_in_channel_ + index)] = tick;
@@ -145,6 +156,7 @@ class Teacher final : public PlasticityRule {
     inputs_.for_each(stretch.source, stretch.from + 1 - stretch.delay - std::ssize(kernel_),
                      stretch.to - 1 - stretch.delay,
                      [&](Tick sent) { tallies.inputs.push_back(sent + stretch.delay); });
+    if (pooled_) return sum_pooled(*pooled_, stretch, tallies);
     // Repeats are summed after all first spikes, which the lists cannot tell from them.
     const ExactKernels* kernels = lessons_.has_repeats() ? nullptr : exact_kernels();
     const std::span teachers(tallies.teachers.data(), tallies.size);
@@ -163,6 +175,18 @@ class Teacher final : public PlasticityRule {
       for (std::uint32_t& teacher : teachers) ++teacher;
     }
   }
+  void sum_pooled(const PooledLessons& pooled, const Stretch& stretch, Tallies& tallies) const {
+    if (stretch.to <= stretch.from) return;
+    tallies.losses.assign(stretch.to - stretch.from, 0);
+    for (const Tick input : tallies.inputs) {
+      const Tick last = std::min(stretch.to, input + std::ssize(kernel_) - 1);
+      for (Tick tick = std::max(stretch.from, input) + 1; tick <= last; ++tick)
+        tallies.losses[tick - stretch.from - 1] += kernel_[tick - input];
+    }
+    for (std::size_t index = 0; index < tallies.size; ++index)
+      tallies.sums[index] =
+          pooled.sum(tallies.teachers[index] / teachers_in_channel_, stretch.from, tallies.losses);
+  }
 
   const Plasticity& spec_;
   const Modulator& teacher_;
@@ -176,6 +200,7 @@ class Teacher final : public PlasticityRule {
   SpikeFeed input_feed_;
   SpikeFeed teacher_feed_;
   RecentInputs inputs_;                      // as they were fired
+  std::optional<PooledLessons> pooled_;      // instead of lessons_ and lists_
   RecentInputs lessons_;                     // the teachers' spikes, as they are taken in
   std::vector<std::uint32_t> last_lessons_;  // as in TeacherTerms
   SpikeLists lists_;                         // the lessons again, for the kernel

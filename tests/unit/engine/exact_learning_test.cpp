@@ -49,6 +49,10 @@ constexpr ExactCase kExactCases[] = {
      1e-5, 0x1447fbab60a26d56},
     {"Teachers", "rule = 'teacher', w_max = 1e-3, teacher = {from = 'a.third', delay = 2, channels = 2}",
      1e-5, 0x1003a0e6fe98da36},
+    {"ManyTeachers",
+     "rule = 'teacher', w_max = 1e-3, A_plus = 0.001, A_minus = 5e-6, teacher = {from = 'b', delay = 2, "
+     "channels = 3}",
+     1e-5, 0xc7224c46a858ab7a},
     {"DrawnTsodyks",
      "rule = 'tsodyks', U = {uniform = [0.1, 0.9]}, tau_rec = {uniform = [2, 9]}, tau_facil = {normal = [5, "
      "20]}, tau_psc = 3",

@@ -46,6 +46,9 @@ const std::map<std::string, std::string> kLaterRules = {
      "rule = 'dopamine', w_max = 1, w_min = 0.1, A_plus = -0.1, A_minus = 0.1, tau_c = 40, tau_n = 20, "
      "delay_is = "
      "'axonal', modulator = {from = 'a.third', delay = 1}"},
+    {"ManyTeachers",
+     "rule = 'teacher', w_max = 1, A_plus = 0.02, A_minus = 0.0005, teacher = {from = 'a', delay = 2, "
+     "channels = 1}"},
     {"TsodyksBySynapse",
      "rule = 'tsodyks', U = {uniform = [0.2, 0.2]}, tau_rec = 80, tau_facil = {normal = [150, 0]}, tau_psc = "
      "3"},
