@@ -132,8 +132,10 @@ HWY_INLINE Doubles log_of(Doubles x) {
 }
 
 HWY_INLINE Doubles exp_slope_of(Doubles x) {
-  return hn::IfThenElse(hn::Abs(x) < doubles(0.35), series_of(kExpSlopeTerms, x),
-                        (exp_of(x) - doubles(1)) / x);
+  const DoubleMask is_small = hn::Abs(x) < doubles(0.35);
+  const Doubles near_zero = series_of(kExpSlopeTerms, x);
+  if (hn::AllTrue(kDouble, is_small)) return near_zero;
+  return hn::IfThenElse(is_small, near_zero, (exp_of(x) - doubles(1)) / x);
 }
 
 }  // namespace myelin::engine::HWY_NAMESPACE

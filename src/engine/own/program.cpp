@@ -76,12 +76,12 @@ void Program::tune(std::span<const Parameters::Values> parameters, std::span<con
 template <class Number>
 void Program::bind(const Moment& moment, const Constants<Number>& constants,
                    Operands<Number>& operands) const {
-  const std::size_t room = std::size_t{assembly_.registers} * kTileSlots;
+  const std::size_t room = assembly_.registers * kRegisterPitch;
   if (operands.registers.size() < room) operands.registers = Buffer<Number>(room);
   auto constant = constants.begin();
   const auto column_of = [&](const Assembly::Operand& operand) -> ColumnOf<Number> {
     if (operand.in_register)
-      return {&operands.registers[std::size_t{*operand.in_register} * kTileSlots], 0, kTileSlots - 1};
+      return {&operands.registers[*operand.in_register * kRegisterPitch], 0, kTileSlots - 1};
     if constexpr (std::is_same_v<Number, float>) {
       const equations::Node& node = step_.graph.nodes()[operand.input.value()];
       if (node.op == Op::kVariable || node.op == Op::kArrivals || node.op == Op::kCurrent)
@@ -103,7 +103,7 @@ void Program::bind(const Moment& moment, ProgramFrame& frame) const {
 template <class Number>
 void Program::fill_registers(const Moment& moment, NeuronRange slots, Operands<Number>& operands) const {
   const auto place = [&](std::size_t in_register, std::uint32_t slot) {
-    return &operands.registers[in_register * kTileSlots + slot % kTileSlots];
+    return &operands.registers[in_register * kRegisterPitch + slot % kTileSlots];
   };
   const std::uint32_t first = round_down(slots.first, kLanes);
   const std::size_t count = round_up(slots.last - first, kLanes);

@@ -62,26 +62,34 @@ HWY_NOINLINE void raise_in_place(Number* values, std::uint32_t count, const Colu
     put(power(as_doubles(values + at), as_doubles(exponents.at(first + at))), values + at);
 }
 
-// Returns 0 for each value that is finite as a float, and NaN for the others.
-template <class Tag>
-HWY_INLINE hn::Vec<Tag> narrow(Tag tag, hn::Vec<Tag> values, float* nearest, float* rests) {
-  const hn::Rebind<float, Tag> floats;
-  const hn::RebindToUnsigned<Tag> bits;
-  const auto single = hn::DemoteTo(floats, within_floats(values));
-  const auto kept = hn::PromoteTo(tag, single);
-  const auto fault = kept * hn::Zero(tag);
-  const auto whole = hn::IfThenElse(fault < hn::Abs(kept), values, kept);
-  const auto rest =
-      hn::TruncateTo(hn::Rebind<std::uint32_t, Tag>(), hn::BitCast(bits, whole) - hn::BitCast(bits, kept));
-  hn::StoreU(single, floats, nearest);
-  hn::StoreU(hn::BitCast(floats, rest), floats, rests);
-  return fault;
+struct Narrowed {
+  Floats nearest;
+  Floats rests;
+  Floats faults;  // 0 where a value is finite as a float, and else NaN
+};
+
+HWY_INLINE Narrowed narrowed(const Halves& values) {
+  const auto demote = [](Doubles half)
+                          MYELIN_INLINE { return hn::DemoteTo(kFewFloats, within_floats(half)); };
+#if HWY_TARGET == HWY_SCALAR
+  const Floats nearest = demote(values[0]);
+#else
+  const Floats nearest = hn::Combine(kFloat, demote(values[1]), demote(values[0]));
+#endif
+  const Floats faults = nearest * splat(0);
+  // As a double, a float has its last three bits at the top of the low word.
+  const Words rests = words_of(values)[0] - hn::ShiftLeft<29>(hn::BitCast(kWord, nearest));
+  return {nearest, hn::IfThenElseZero(faults < magnitude(nearest), hn::BitCast(kFloat, rests)), faults};
 }
 
 // Returns whether it is finite as a float.
 HWY_NOINLINE bool narrow_one(double value, float* nearest, float* rest) {
-  const hn::CappedTag<double, 1> one;
-  return hn::GetLane(narrow(one, hn::Set(one, value), nearest, rest)) == 0;
+  Halves values;
+  values.fill(doubles(value));
+  const Narrowed parts = narrowed(values);
+  *nearest = hn::GetLane(parts.nearest);
+  *rest = hn::GetLane(parts.rests);
+  return hn::GetLane(parts.faults) == 0;
 }
 
 void widen(std::span<double> values, Column nearest, const float* rests, std::uint32_t first) {
@@ -93,15 +101,10 @@ void widen(std::span<double> values, Column nearest, const float* rests, std::ui
   const hn::Rebind<std::int32_t, TagOf<double>> counts;
   const float* const singles = nearest.at(first);
   rests += first;
-  for (std::size_t line = 0; line < values.size(); line += kLanes) {
-    // A cell has more arrays than the processor follows by itself.
-    __builtin_prefetch(singles + line + kTileSlots, 0, 2);
-    __builtin_prefetch(rests + line + kTileSlots, 0, 2);
 #pragma GCC unroll 4
-    for (std::size_t at = line; at < line + kLanes; at += kDoubles) {
-      const Longs rest = hn::PromoteTo(kLong, hn::BitCast(counts, hn::Load(kFewFloats, rests + at)));
-      put(hn::BitCast(kDouble, hn::BitCast(kLong, as_doubles(singles + at)) + rest), &values[at]);
-    }
+  for (std::size_t at = 0; at < values.size(); at += kDoubles) {
+    const Longs rest = hn::PromoteTo(kLong, hn::BitCast(counts, hn::Load(kFewFloats, rests + at)));
+    put(hn::BitCast(kDouble, hn::BitCast(kLong, as_doubles(singles + at)) + rest), &values[at]);
   }
 }
 
@@ -180,18 +183,29 @@ struct Accumulator {
   HWY_INLINE bool assign(ProgramFrame& frame, std::uint32_t index, const auto& lanes) {
     float* const array = frame.state->array(index) + first;
     float* const rests = frame.state->array(frame.first_rest + index) + first;
-    std::array<Vector, 2> sums = {hn::Zero(kTag), hn::Zero(kTag)};
-    for_each([&](Vector a, std::size_t at) MYELIN_INLINE {
+    std::array<Floats, 2> sums = {splat(0), splat(0)};
+#pragma GCC unroll 16
+    for (std::size_t at = 0; at < std::size_t{kVectors} * kEach; at += kWidth) {
       if constexpr (kIsWide) {
-        a = narrow(kTag, a, array + at, rests + at);
+        Halves values;
+        values.front() = vectors[at / kEach];
+        values.back() = vectors[(at + kWidth - 1) / kEach];
+        const Narrowed parts = narrowed(values);
+        hn::StoreU(parts.nearest, kFloat, array + at);
+        hn::StoreU(parts.rests, kFloat, rests + at);
+        sums[at / kWidth % 2] += parts.faults;
+        if (at % kLanes != 0) continue;
+        // A cell has more arrays than the processor follows by itself.
+        __builtin_prefetch(array + at + kTileSlots, 0, 2);
+        __builtin_prefetch(rests + at + kTileSlots, 0, 2);
       } else {
-        lanes.store(a, array + at);
+        lanes.store(vectors[at / kEach], array + at);
+        sums[at / kWidth % 2] += vectors[at / kEach];
       }
-      sums[at / kEach % 2] += a;
-    });
-    Vector faults = (sums[0] + sums[1]) * hn::Zero(kTag);
+    }
+    Floats faults = (sums[0] + sums[1]) * splat(0);
     if constexpr (!kIsWide) faults = hn::IfThenElseZero(lanes.mask(), faults);
-    return hn::AllTrue(kTag, faults == hn::Zero(kTag));
+    return hn::AllTrue(kFloat, faults == splat(0));
   }
   HWY_INLINE bool assign(ProgramFrame& frame, std::uint32_t index, const NeuronRange& slots) {
     bool finite = true;
@@ -283,7 +297,7 @@ HWY_NOINLINE bool interpret(std::span<const Instruction> code, std::uint32_t fir
       case kSin: accumulator.template call<float, sine>(); break;
       case kCos: accumulator.template call<float, cosine>(); break;
       case kNot: MYELIN_OF_ONE(hn::Set(kTag, 1) - a); break;
-      case kStore: accumulator.store(&registers[operands[0] * kTileSlots + first % kTileSlots]); break;
+      case kStore: accumulator.store(&registers[operands[0] * kRegisterPitch + first % kTileSlots]); break;
       case kAssign: finite &= accumulator.assign(frame, operands[0], lanes); break;
       case kFire: accumulator.list(frame.fired, lanes); break;
     }

@@ -11,6 +11,8 @@ namespace myelin::engine {
 
 // Tiles begin at multiples of this many slots. The registers of most cells then fit the first-level cache.
 inline constexpr std::uint32_t kTileSlots = 256;
+// From one register to the next. With a power of two, they would compete for a few of the cache's sets.
+inline constexpr std::size_t kRegisterPitch = kTileSlots + kLanes;
 
 enum class Opcode : std::uint8_t {
   // These combine the accumulator with a column.
@@ -64,7 +66,7 @@ struct Instruction {
 // One thread's registers, and where it finds each operand.
 template <class Number>
 struct Operands {
-  Buffer<Number> registers;  // of kTileSlots values each
+  Buffer<Number> registers;  // kRegisterPitch apart
   std::vector<ColumnOf<Number>> columns;
 };
 

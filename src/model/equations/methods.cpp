@@ -43,6 +43,10 @@ class Equations {
   bool all_stand_alone();
   std::optional<std::string> noise_misfit(std::size_t row);
 
+  bool only_decays(std::size_t row);
+  void find_decays();
+  Value gathered(std::size_t row, Value value);
+
   Value unless_refractory(std::size_t row, Value value) const;
   // The floors and comparisons in it, which turn a last bit into a whole step.
   std::vector<NodeIndex> jumps_in(Value root) const;
@@ -58,6 +62,7 @@ class Equations {
   double step_ = 1;
   Value refractory_;
   std::uint32_t numerics_ = 0;
+  std::set<std::size_t> decays_;    // the rows that gathered() acts on
   std::size_t standing_alone_ = 0;  // the first so many rows are known to
 };
 
@@ -137,6 +142,39 @@ std::optional<std::string> Equations::misfit(std::size_t row) {
   return std::nullopt;
 }
 
+bool Equations::only_decays(std::size_t row) {
+  if (cell_.variables[row].unless_refractory || slope(row).uses(~(kConstants | leaves(Op::kVariable))) ||
+      moving_in(slope(row)).size() > 2)
+    return false;
+  const std::optional<Terms> terms = constant_terms(row);
+  return terms && terms->rest.is(0);
+}
+
+// Exponential and alpha-shaped synapses: variables that decay alone, or are fed by one that does.
+void Equations::find_decays() {
+  const auto is_fed_by_decay = [&](std::size_t row) {
+    return std::ranges::all_of(moving_in(slope(row)), [&](Value leaf) {
+      const std::size_t other = leaf.node().index;
+      return other == row || (only_decays(other) && stands_alone(other));
+    });
+  };
+  for (std::size_t row = 0; row < size(); ++row) {
+    if (only_decays(row) && is_fed_by_decay(row)) decays_.insert(row);
+  }
+}
+
+// Each of Runge and Kutta's stages of such a variable is two products, whose factors are worked out once.
+Value Equations::gathered(std::size_t row, Value value) {
+  if (!decays_.contains(row)) return value;
+  const Values variables = moving_in(value);
+  const std::optional<Terms> terms = terms_of(value, variables);
+  if (!terms) return value;
+  Value sum = terms->rest;
+  for (std::size_t index = 0; index < variables.size(); ++index)
+    sum = sum + variables[index] * terms->factors[index];
+  return sum;
+}
+
 Value Equations::unless_refractory(std::size_t row, Value value) const {
   return cell_.variables[row].unless_refractory ? if_else(refractory_, zero_, value) : value;
 }
@@ -154,7 +192,7 @@ std::vector<NodeIndex> Equations::jumps_in(Value root) const {
 Value Equations::shifted(Value root, const Values& by, double time) {
   const auto shift = [&](Value part) {
     const Node& node = part.node();
-    if (node.op == Op::kVariable) return part + by[node.index];
+    if (const std::size_t row = node.index; node.op == Op::kVariable) return gathered(row, part + by[row]);
     if (node.op == Op::kTime) return part + time;
     return node.op == Op::kNoise ? standard_normal(graph_, node.index) * (1 / std::sqrt(step_)) : part;
   };
@@ -274,11 +312,14 @@ Increments Equations::integrate(double step, Value refractory, std::uint32_t num
   };
   const Values k1 = euler(Values(size(), zero_), 0);
   if (cell_.method == Method::kEuler) return {k1};
+  if (numerics >= 4) find_decays();
   const Values k2 = at_middle(k1);
-  if (cell_.method == Method::kRk2) return {k2};
+  if (cell_.method == Method::kRk2) return {each([&](std::size_t row) { return gathered(row, k2[row]); })};
   const Values k3 = at_middle(k2);
   const Values k4 = euler(k3, step);
-  return {each([&](std::size_t row) { return (k1[row] + k4[row] + (k2[row] + k3[row]) * 2) * (1.0 / 6); })};
+  return {each([&](std::size_t row) {
+    return gathered(row, (k1[row] + k4[row] + (k2[row] + k3[row]) * 2) * (1.0 / 6));
+  })};
 }
 
 }  // namespace

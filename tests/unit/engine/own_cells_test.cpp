@@ -3,8 +3,10 @@
 
 #include <cmath>
 #include <numeric>
+#include <valarray>
 
 #include "base/errors.h"
+#include "base/hash.h"
 #include "engine/isa.h"
 #include "model/intervention.h"
 #include "unit/engine/simulation.h"
@@ -128,6 +130,47 @@ TEST(OwnCells, ExactCopesWithEqualTimeConstantsRotationAndStiffness) {
   EXPECT_NEAR(trace.probed(9, 0), 2 * std::exp(-2), 1e-7);
   EXPECT_NEAR(trace.probed(9, 1), std::sin(30), 2e-6);
   EXPECT_NEAR(trace.probed(9, 2), 70, 2e-5);
+}
+
+// Steps so long that the methods are far from each other, and from the solution.
+std::string alpha_conductance(const char* method, const char* feedback) {
+  return own_population(1, "dv/dt = g*(1 - v); dg/dt = (2*r - g)/tau; dr/dt = -r/2; n : 1",
+                        fmt::format("method = '{}'\neach_step = 'n = {}'\nparams.tau = 3\ninitial.r = 1",
+                                    method, feedback)) +
+         probe("m.p", "v") + probe("m.p", "g") + probe("m.p", "r");
+}
+
+TEST(OwnCells, DecaysGoThroughTheStagesOfTheirMethod) {
+  using State = std::valarray<double>;
+  const auto slope = [](const State& x) {
+    return State{x[1] * (1 - x[0]), (2 * x[2] - x[1]) / 3, -x[2] / 2};
+  };
+  for (const std::string method : {"rk2", "rk4"}) {
+    for (const char* feedback : {"1", "n + 1"}) {
+      const Trace trace = simulate(alpha_conductance(method.c_str(), feedback), 6);
+      State x{0, 0, 1};
+      for (std::size_t tick = 0; tick < 6; ++tick) {
+        const State k1 = slope(x);
+        const State k2 = slope(x + k1 / 2.0);
+        const State k3 = slope(x + k2 / 2.0);
+        x += method == "rk2" ? k2 : State((k1 + 2.0 * k2 + 2.0 * k3 + slope(x + k3)) / 6.0);
+        for (std::size_t index = 0; index < x.size(); ++index)
+          EXPECT_NEAR(trace.probed(tick, index), x[index], 2e-7) << method << " with " << feedback;
+      }
+    }
+  }
+}
+
+TEST(OwnCells, DecaysKeepTheirBitsUnderNumerics3) {
+  Digest digest = 0;
+  for (const char* method : {"rk2", "rk4"}) {
+    const Model model = seeded(alpha_conductance(method, "1"));
+    Serial serial;
+    Lockstep run(model, {.numerics = 3}, serial, serial);
+    for (int tick = 0; tick < 20; ++tick) run.step();
+    digest = hash(run.engine(0)->save({}), digest);
+  }
+  EXPECT_EQ(digest, 0x2e09177738c80d4eU);
 }
 
 TEST(OwnCells, VariablesThatTradeValuesReadTheOldOnesAtAnyWidth) {
