@@ -118,7 +118,15 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
   const auto store_archive = [&options](const std::string& folder) {
     if (std::error_code missing; !std::filesystem::is_directory(folder, missing))
       throw InputError("--archive needs a folder that exists, not " + in_quotes(folder));
-    options.archive = (std::filesystem::absolute(folder) / "").parent_path();
+    // The working folder may go, and nodes may lack it. Links are kept, since they may differ between nodes.
+    std::filesystem::path path = std::filesystem::current_path();
+    bool is_leading = true;
+    for (const std::filesystem::path& part : std::filesystem::path(folder)) {
+      if (part == ".") continue;
+      is_leading &= part == "..";
+      path = is_leading ? path.parent_path() : path / part;
+    }
+    options.archive = (path / "").parent_path();
   };
   CLI::Option* archive =
       command

@@ -115,3 +115,13 @@ def test_bad_options_start_nothing(myelin, model):
     assert "a folder that exists" in myelin(*common, "--archive", "absent", status=2).stderr
     assert "--archive" in myelin(*common, "--archive-replicated", status=2).stderr
     assert not (myelin.folder / "run").exists() and not (myelin.folder / "absent").exists()
+
+
+def test_an_archive_above_the_working_folder_does_not_depend_on_that(myelin, model):
+    top = myelin.folder
+    (top / "work").mkdir()
+    myelin.folder = top / "work"
+    myelin.run(top / model, "run", 100, "--archive", "../share/", "--archive-replicated")
+    myelin.folder = (top / "work").rename(top / "renamed")
+    myelin("delete", "run", "--yes")
+    assert list((top / "share").iterdir()) == []
