@@ -14,6 +14,9 @@ struct Kinship {
   Origins projections;
   Origins sensors;
   Origins actuators;
+  // Projections with the same wiring and another rule, and their indices in the parent. They keep only
+  // weights, and the spikes that are under way.
+  std::map<std::uint32_t, std::uint32_t> with_other_rule;
   // Of projections that learn by another rule now. The model declares their weights, for a reset. Their keys
   // are the engine's.
   std::vector<ProjectionChange> kept_weights;

@@ -126,6 +126,8 @@ class ModuleEngine final : public Engine {
   void take_histories(const ModuleEngine& parent, const Kinship& kinship, const SentSpikes& sent);
   std::optional<std::size_t> former_link(const Link& link, const Kinship& kinship) const;
   void take_cells(const ModuleEngine& parent);
+  History own_past(const Kinship& kinship) const;
+  void deliver_last_arrivals(const History& own, const Kinship& kinship);
 
   // In module_reset.cpp.
   void keep_beginning();

@@ -3,6 +3,7 @@
 #include "engine/module_engine.h"
 #include "engine/own/own_cells.h"
 #include "model/cells.h"
+#include "model/members.h"
 
 namespace myelin::engine {
 namespace {
@@ -41,7 +42,6 @@ std::vector<NeuronId> ModuleEngine::spikes_for(const Link& link, Tick tick, cons
 // A link reaches as far as its shortest projection allows, so an edit may move the end of its history.
 void ModuleEngine::take_histories(const ModuleEngine& parent, const Kinship& kinship,
                                   const SentSpikes& sent) {
-  copy_history(parent.histories_.back(), tick_ * steps_, histories_.back(), tick_ * steps_);
   for (std::size_t index = 0; index < links_.size(); ++index) {
     const Link& link = *links_[index];
     const std::optional<std::size_t> former = parent.former_link(link, kinship);
@@ -53,6 +53,60 @@ void ModuleEngine::take_histories(const ModuleEngine& parent, const Kinship& kin
       histories_[index].put_tick(tick, parent.spikes_for(link, tick, kinship, sent), link.source_steps,
                                  steps_);
   }
+}
+
+// For the parent's engine. Most cells add their input a step after it arrives. A rule has those spikes by
+// then, so the history may have let them go.
+History ModuleEngine::own_past(const Kinship& kinship) const {
+  const Step end = tick_ * steps_;
+  History past;
+  past.keep(1, std::ssize(histories_.back().steps()) + 1);
+  copy_history(histories_.back(), end, past, end);
+  const Step oldest = end - std::ssize(past.steps());
+  std::set<NeuronId> fired;
+  for (const auto& [index, origin] : kinship.with_other_rule) {
+    const Projection& projection = model_.projections[origin];
+    if (projection.from.module != projection.to.module || end - 1 - projection.min_delay != oldest) continue;
+    const Members sources(projection.from);
+    for (const std::uint32_t source : learning_.last_arrivals(origin, end - 1)) {
+      const NeuronId neuron = sources.neuron_at(source);
+      if (neuron - layout_.own_neurons().first < layout_.own_neurons().size()) fired.insert(neuron);
+    }
+  }
+  past.put(oldest, {fired.begin(), fired.end()});
+  return past;
+}
+
+// A new rule has none of those spikes. So a copy that began a step earlier sends them, and is forgotten.
+void ModuleEngine::deliver_last_arrivals(const History& own, const Kinship& kinship) {
+  const Step now = tick_ * steps_;
+  const auto open = [&](Step step, bool sending) {
+    for (std::size_t pieces = learning_.open(step, no_intake_, 1, sending); pieces > 0;
+         pieces = learning_.proceed()) {
+      for (std::size_t piece = 0; piece < pieces; ++piece) learning_.work(piece);
+    }
+  };
+  Bytes weights;
+  learnt_.append_to(weights);
+  learning_.begin_anew(now - 1, learnt_);
+  copy_history(own, now, histories_.back(), now - 1);
+  open(now - 1, false);
+  learning_.close(layout_.own_slots(), {});
+  histories_.back().put(now - 1, {});
+  learning_.close();
+  open(now, true);
+  learning_.keep_input_of([&](std::uint32_t index) { return kinship.with_other_rule.contains(index); });
+  SumSpace space;
+  for (const CellGroup& group : groups_) {
+    if (!responds_next_tick(group.cell)) continue;
+    for (std::uint32_t slot = group.slots.first; slot < group.slots.last;) {
+      const NeuronRange slots = overlap(group.slots, layout_.rest_of_band(slot));
+      slot = slots.last;
+      learning_.deliver(1, slots, space, state_);
+    }
+  }
+  learnt_.load(weights);
+  learning_.begin_anew(now, learnt_);
 }
 
 void ModuleEngine::take_cells(const ModuleEngine& parent) {
@@ -100,6 +154,13 @@ void ModuleEngine::take_over(const ModuleEngine& parent, const Kinship& kinship,
   interventions_.take_over(parent.interventions_, kinship.projections, tick_ * steps_);
   take_cells(parent);
   take_histories(parent, kinship, sent);
+  const History own = parent.own_past(kinship);
+  const auto has_new_rule = [&](std::uint32_t index) {
+    return model_.projections[index].plasticity && kinship.with_other_rule.contains(index);
+  };
+  if (tick_ > first_tick_ && std::ranges::any_of(wiring_.projections, has_new_rule))
+    deliver_last_arrivals(own, kinship);
+  copy_history(own, tick_ * steps_, histories_.back(), tick_ * steps_);
   learning_.take_over(parent.learning_, kinship.projections, tick_ * steps_);
 
   const auto copy = [&](auto indices, auto specs, const Kinship::Origins& origins, const auto& wanted,

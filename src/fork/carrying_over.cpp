@@ -35,7 +35,7 @@ class CarriedInputs {
         projections_(heirs_of(edit.kinship.projections)),
         sensors_(heirs_of(edit.kinship.sensors)),
         sealed_(model_.sensors.size(), first_) {
-    for (const auto& [index, origin] : edit.with_other_rule) projections_[origin] = index;
+    for (const auto& [index, origin] : edit.kinship.with_other_rule) projections_[origin] = index;
   }
 
   // In the order of their ticks.
@@ -284,7 +284,7 @@ std::vector<entry::Seal> carry_over(const RunFolder& parent, ModelEdit& edit, un
     while (std::optional<Input> input = reader.next()) inputs.take(std::move(*input));
   }
   std::vector<entry::Seal> seals = inputs.finish();
-  for (const auto& [index, origin] : edit.with_other_rule) {
+  for (const auto& [index, origin] : edit.kinship.with_other_rule) {
     const Projection& before = former.projections[origin];
     // Only a projection without a rule may draw coarse weights.
     const bool draws_others =

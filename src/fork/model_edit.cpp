@@ -187,19 +187,34 @@ class Comparison {
         projection = std::move(kept);
       }
       if (kinship_.projections[index]) continue;
-      // Spikes that are past its least delay are in the former rule's state, which no other rule can read.
-      if (projection.min_delay < projection.max_delay && carried_.tick > 0)
-        throw InputError(fmt::format(
-            "{} has several delays, so another rule would lose spikes that are under way on it: keep its "
-            "rule, and freeze it with --set-projection if it is to stop learning",
-            describe_projection(model_, index)));
-      edit_.with_other_rule[index] = *origin;
-      if (projection.plasticity)
-        carried_.afresh.push_back("the traces of " + describe_projection(model_, index));
+      if (carried_.tick > 0) check_spikes_under_way(index, *origin);
+      kinship_.with_other_rule[index] = *origin;
+      if (projection.plasticity) carried_.afresh.push_back(traces_of(model_, index));
     }
   }
 
  private:
+  static std::string traces_of(const Model& model, std::uint32_t index) {
+    return "the traces of " + describe_projection(model, index);
+  }
+
+  // For a projection with another rule.
+  void check_spikes_under_way(std::uint32_t index, std::uint32_t origin) const {
+    // Spikes that are past its least delay are in the former rule's state, which no other rule can read.
+    if (model_.projections[index].min_delay < model_.projections[index].max_delay)
+      throw InputError(fmt::format(
+          "{} has several delays, so another rule would lose spikes that are under way on it: keep its "
+          "rule, and freeze it with --set-projection if it is to stop learning",
+          describe_projection(model_, index)));
+    // The parent's cells have the input of the last step already.
+    if (parent_.carried && parent_.carried->tick == carried_.tick &&
+        std::ranges::count(parent_.carried->afresh, traces_of(parent_, origin)) > 0)
+      throw InputError(fmt::format(
+          "{} has got a new rule at that very tick, so another would deliver some spikes twice: fork a tick "
+          "later, or fork the parent's parent",
+          describe_projection(model_, index)));
+  }
+
   // These are the same in both models.
   static Digest key_of(const Group& group, const Model& model) {
     return hash_of(model.modules[group.module].name, group.ranges);

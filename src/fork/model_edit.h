@@ -9,9 +9,6 @@ namespace myelin {
 struct ModelEdit {
   Model model;  // with the parent's seed and parts, and with `carried` but for its states
   Kinship kinship;
-  // Projections with the same wiring and another rule, and their indices in the parent. They keep only
-  // weights.
-  std::map<std::uint32_t, std::uint32_t> with_other_rule;
   bool changes_nothing = false;
 };
 

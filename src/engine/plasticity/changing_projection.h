@@ -71,6 +71,8 @@ class ChangingProjection {
 
   // Between ticks.
   virtual void append_synapses(NeuronId source, Tick tick, std::vector<Synapse>& synapses) const = 0;
+  // The sources whose spikes its first rows took in at that tick, which was the last.
+  virtual std::vector<std::uint32_t> last_arrivals(Tick tick) const = 0;
   // Its visits and its rule. The first are megabytes, so a view of them is saved.
   using State = std::pair<Visits::State, Bytes>;
   using StateView = std::pair<const Visits::State&, Bytes>;

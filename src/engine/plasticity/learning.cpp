@@ -293,6 +293,18 @@ void Learning::take_over(const Learning& former, std::span<const std::optional<s
   }
 }
 
+std::vector<std::uint32_t> Learning::last_arrivals(std::uint32_t projection, Tick tick) const {
+  const auto found = std::ranges::find(projections_, projection, &ChangingProjection::index);
+  return found == projections_.end() ? std::vector<std::uint32_t>() : (*found)->last_arrivals(tick);
+}
+
+void Learning::keep_input_of(const std::function<bool(std::uint32_t)>& is_wanted) {
+  for (std::size_t index = 0; index < projections_.size(); ++index) {
+    if (is_wanted(projections_[index]->index())) continue;
+    for (Stage& stage : stages_) stage.sums[index].clear();
+  }
+}
+
 Digest Learning::digest(Digest before) const {
   return empty() ? before : hash(bytes_of(std::vector{written_}), before);
 }

@@ -55,6 +55,10 @@ class Learning {
   // From an edited model's parent, once the histories are. `origins` has the indices there of those that go
   // on.
   void take_over(const Learning& former, std::span<const std::optional<std::uint32_t>> origins, Tick tick);
+  // As in ChangingProjection. None if it has no such projection.
+  std::vector<std::uint32_t> last_arrivals(std::uint32_t projection, Tick tick) const;
+  // Of the open tick, deliver() then has only what those projections send.
+  void keep_input_of(const std::function<bool(std::uint32_t)>& is_wanted);
   Digest digest(Digest before) const;
 
  private:

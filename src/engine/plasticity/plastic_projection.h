@@ -28,6 +28,7 @@ class PlasticProjection final : public ChangingProjection {
   void close(Tick tick, NeuronRange slots, std::span<const NeuronId> fired) override;
 
   void append_synapses(NeuronId source, Tick tick, std::vector<Synapse>& synapses) const override;
+  std::vector<std::uint32_t> last_arrivals(Tick tick) const override { return visits_.spiking(tick); }
   StateView save() const override { return {visits_.save(), rule_->save()}; }
   void load(State saved, Tick tick) override;
   const Amendment& amendment() const override { return amendment_; }

@@ -39,6 +39,10 @@ class Visits {
   // Says when all rows were last brought up to date so. No stretch then begins before that.
   void set_amended(std::optional<Tick> tick) { amended_ = tick; }
 
+  const std::vector<std::uint32_t>& spiking(Tick tick) const {
+    return state_.spiking[place_of(tick)].sources;
+  }
+
   const State& save() const { return state_; }
   void load(State saved, Tick tick);
 

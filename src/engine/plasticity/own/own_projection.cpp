@@ -77,6 +77,7 @@ class OwnProjection final : public ChangingProjection {
   }
 
   void append_synapses(NeuronId source, Tick tick, std::vector<Synapse>& synapses) const override;
+  std::vector<std::uint32_t> last_arrivals(Tick tick) const override { return sources_.spiking(tick); }
   void reseed(const NoiseSeeds& seeds) override { values_.reseed(seeds); }
   const Amendment& amendment() const override { return amendment_; }
   std::unique_ptr<ChangingProjection> begin_anew(const TargetPart& part) && override {

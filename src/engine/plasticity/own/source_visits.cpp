@@ -133,6 +133,15 @@ void SourceVisits::list_next(std::uint32_t source, Tick tick, Tick newest,
   }
 }
 
+std::vector<std::uint32_t> SourceVisits::spiking(Tick tick) const {
+  const Past& past = state_.pasts[place_of(tick)];
+  std::vector<std::uint32_t> sources;
+  for (std::size_t index = 0; index < past.sources.size(); ++index) {
+    if (visit_at(past, index, 0).spikes > 0) sources.push_back(past.sources[index]);
+  }
+  return sources;
+}
+
 void SourceVisits::load(State saved, Tick tick) {
   const std::size_t sources = shape_.sources.size();
   const auto may_precede = [&](Tick last, Tick visit) {

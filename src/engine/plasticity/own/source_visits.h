@@ -46,6 +46,9 @@ class SourceVisits {
   // without spikes stands in for it. `newest`, the last tick that was opened, is `tick` or the one before.
   void list_next(std::uint32_t source, Tick tick, Tick newest, std::vector<RowVisit>& visits) const;
 
+  // The sources of that tick's first rows that have spikes.
+  std::vector<std::uint32_t> spiking(Tick tick) const;
+
   const State& save() const { return state_; }
   // Throws DecodeError.
   void load(State saved, Tick tick);
