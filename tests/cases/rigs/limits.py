@@ -44,6 +44,7 @@ def spawn(*a, out=None, err=None, cap=None, env=None, group=None):
             with open(group + "/cgroup.procs", "w") as f:
                 f.write(str(os.getpid()))
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)  # so that a limit on files acts like a full disk
         if cap:
             resource.setrlimit(resource.RLIMIT_AS, (cap, cap))
 
