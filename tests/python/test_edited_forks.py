@@ -140,17 +140,22 @@ def test_what_an_edit_does_not_touch_has_the_parents_bits(parent, cli):
 
 @pytest.mark.parametrize("parent", [["one delay"]], indirect=True)
 def test_another_rule_keeps_the_weights_and_other_parameters_the_potentials(parent):
-    with myelin.connect(parent) as run:
-        learnt = run.synapses(2, at=AT)
-        potentials = next(iter(run.probes(start=AT))).values[0][0]
-    assert learnt.weight.std() > 1e-4
+    def state(folder, at):
+        with myelin.connect(folder) as run:
+            return run.synapses(2, at=at), next(iter(run.probes(start=at))).values[0][0]
+
+    assert state(parent, AT)[0].weight.std() > 1e-4
     assert (
         fork(parent, "faster", brain("one delay", "faster")).fork.afresh
         == "the traces of projection 2 (eye.rods to v1.plain)"
     )
-    assert fork("faster", "frozen", brain("one delay", "frozen", "rest")).fork.afresh == ""
-    # The parent's scale is under way at AT.
-    for folder, tick, scale in [("faster", AT, 1), ("frozen", END, 0.9)]:
+    assert fork("faster", "frozen", brain("one delay", "frozen", "rest"), at=AT + 1).fork.afresh == ""
+    # The parent's scale is under way until AT + 2.
+    for origin, at, folder, tick, scale in [
+        (parent, AT, "faster", AT, 1),
+        ("faster", AT + 1, "frozen", END, 0.9),
+    ]:
+        learnt, potentials = state(origin, at)
         with myelin.connect(folder) as run:
             kept = run.synapses(2, at=tick)
             order = np.lexsort([kept.weight, kept.delay, kept.target, kept.source])
