@@ -34,4 +34,21 @@ At 4 million ticks of smaller modules it took about 1.5 s. Half of that was read
 
 ## An id is no history
 
-At first a fork asked its homes to link whatever they had under the parent's id. A gathered copy has its original's id, and the original can be set back and go another way, so a fork of the copy got the wrong spikes. Now a node links only if the parent is read through that node's address, and only in the parent's generation, also if that is 0. Comparing the last chunk's digest would be stronger evidence, but a holder that came late or has offloaded lacks that chunk. It was not tried.
+At first a fork asked its homes to link whatever they had under the parent's id. A gathered copy has its original's id, and the original can be set back and go another way, so a fork of the copy got the wrong spikes. The first mend linked only through the parent's own addresses, and in its generation. That missed the archive: a fork through a folder that had missed a resume linked the given-up history there. Linking also hid damage, so a fork of a parent with no good copy of a chunk exited 0.
+
+| proof | why, or why not |
+|---|---|
+| Address and generation | Neither names a history. Removed |
+| The last chunk's digest on each disk | One disk can have chunks of two histories, and a late holder lacks that chunk |
+| Each chunk's last block, found by its records' headers | `lab`'s blocks are about 32 kB, so that reads nearly all anyway, and sees no damage |
+| The last saved mark inside each chunk | Histories can part after it |
+| **Read each chunk, and compare its last digest with the input log's** | Chosen. A `Save` now ends at each chunk's end. A chunk without such an entry is copied, and a copied one that differs refuses the fork |
+
+So a fork's time grows with its parent's age again, at the speed of reading, on all homes at once. The archive is read by the command alone. The table above is from before this. With the same model and the files in memory, on a host at six times its cores, two runs each in turn:
+
+| ticks | unread: wall, processor s | read: wall, processor s |
+|---|---|---|
+| 40,960 | 2.2, 2.7; 1.2, 1.4 | 2.2, 3.3; 1.0, 1.2 |
+| 409,600 | 2.8, 2.6; 2.1, 1.8 | 3.7, 4.4; 2.1, 2.1 |
+
+A day of `lab` on 40 nodes would read 175 GB on each, which is minutes. That was not tried.
