@@ -30,6 +30,7 @@ def test_a_member_that_is_listed_again_under_a_live_command_is_no_longer_written
     lab.nodes[2].wait_for("has caught up and votes")
     lab.kill(1)
     goal = save_more(cli, 1000)
+    assert "the members are now 0, 1, 2" in lab.nodes[0].stderr(), "n2 votes, and its mark stands"
     lab.cut_power()
 
     lab.relist(0, 1, 3)
