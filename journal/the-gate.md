@@ -128,3 +128,16 @@ One run of the open cases had four. Only `member_on_a_slow_link_never_catches_up
 `stopped_run_keeps_the_nodes_threads` failed in the next run, `woken_node_refuses_runs…` has no fix, and `slow_third_member_holds_a_stop_up` is still slow.
 
 `test_edited_forks.py`, `test_own_rules.py`, `test_keep.py` and the cluster's tests in `test_archive.py` passed 50 of 50 at loads of 40 to 90, and are admitted.
+
+## A member that was killed while the run was halted
+
+CI refused 2c7e7884 over `test_a_member_that_is_listed_again_under_a_live_command…`: after the kill of n1, nothing was saved. It failed in 2 of 13 rounds at a load of 35, and the first guess, one of the hundred new commits, was wrong.
+
+- **The test raced the resume.** It restarted all nodes, and killed n1 as soon as n2 voted. The run is halted until the command resumes it, and that takes all three members. The resume and n2's reinstatement both come 300 ms after the election.
+  A dead member passes for a voter for 1.1 s, so the test passed whenever the command had seen the halt before the kill. Holding the command up for 1.5 s made it fail in the same way.
+  It now kills n1 once the run is saving again. In one form n2 starts with the others, as before. In the other it starts last, so that the kill follows its vote at once, as before. Both passed 50 of 50, twice, at loads of 45 to 105.
+- **Its verdict had grown blind.** With the original bug put back, both forms passed, since a `stop` now needs every member anyway. So it also requires the change of members that ends the mark. With the bug, the two that are left also stall at their first election.
+- **The command broke its word.** It said that the run goes on by itself once n1 is back. After 3 s it tried a founding, which needs n1 too, and 10 s later it exited. It now waits for a member, as it does when there is no leader.
+  `test_the_command_waits_for_a_member_that_dies_while_the_run_is_halted` fails without that, and passed 50 of 50.
+
+So a test that restarts all nodes must see the saved mark move before it takes a member away. Votes and a leader do not show that the run is live.

@@ -412,7 +412,12 @@ bool Supervisor::all_nodes_are_back() {
   if (!under_way_ || setup_.model.sensors.empty() || folder_.manifest().local || last_.away.empty())
     return true;
   halted_since_ = std::min(halted_since_, looked_at_);
-  if (looked_at_ < halted_since_ + kTimeToComeBack) return false;
+  // A founding would be refused for want of a member, and the command has said that it waits for that one.
+  const auto is_awaited = [&](const std::string& name) {
+    return std::ranges::count(attempt_.gone, name) == 0;
+  };
+  if (looked_at_ < halted_since_ + kTimeToComeBack || std::ranges::any_of(last_.absent, is_awaited))
+    return false;
   left_waiting_ = true;
   remember_mark();
   throw NeedsFounding(fmt::format("going on without {} for now", fmt::join(last_.away, ", ")),

@@ -14,6 +14,7 @@ from harness import PATIENCE_S
 from lab import ON_CLUSTER, Lab, without
 from small_models import pacemaker, ring
 from stale_nodes import begin_on_first_three, finished_at_1000
+from test_lost_histories import pause
 from verdict import promise
 
 
@@ -28,6 +29,22 @@ def test_the_command_says_how_to_go_on_when_one_member_is_gone_and_another_resta
     saved = saved_if_any(cli, "run")
     cli.start("resume", "run", *without(1))
     cli.wait_for_saved("run", saved + 500)
+
+
+def test_the_command_waits_for_a_member_that_dies_while_the_run_is_halted(cli):
+    lab = Lab(cli)
+    command = begin_on_first_three(lab, ENDLESS)
+    pause(command)
+    lab.kill()
+    lab.start()
+    assert within(PATIENCE_S, lambda: lab.has_three_voters("run"))
+    lab.kill(1)
+    command.signal(signal.SIGCONT)
+    command.wait_for("nothing is saved until the input log hears from")
+    with promise():
+        assert not within(5, lambda: "going on without" in command.stderr())
+        lab.start(1)
+        cli.wait_for_saved("run", saved_if_any(cli, "run") + 500)
 
 
 def test_a_command_resumes_by_itself_beside_a_disk_from_before_the_last_founding(cli):
