@@ -141,3 +141,6 @@ CI refused 2c7e7884 over `test_a_member_that_is_listed_again_under_a_live_comman
   `test_the_command_waits_for_a_member_that_dies_while_the_run_is_halted` fails without that, and passed 50 of 50.
 
 So a test that restarts all nodes must see the saved mark move before it takes a member away. Votes and a leader do not show that the run is live.
+
+A search for that pattern found one more that leans on time: `test_two_members_alone_can_confirm_a_lesion…` of 0.3.0 gives a member 1 s to sync a reopening, since `status` does not show that. It passed 16 of 16 at a load of about 90, and is unchanged.
+So did the three other tests of real processes that had been changed without an admission.
