@@ -35,6 +35,7 @@ The [manual](../docs/README.md) has the present.
 | [alpha-cells-and-sheets](alpha-cells-and-sheets.md) | Alpha synapses add two arrays only where they are used. Also conductance probes, and the `gaussian` rule. |
 | [own-cells](own-cells.md) | Equations become a graph that is interpreted, so a model runs no code. |
 | [numerics-4](numerics-4.md) | Own cells with feedback are computed in double precision. |
+| [decays-and-shared-teachers](decays-and-shared-teachers.md) | The stages of own cells' decays are worked out once, and a channel's many teachers are counted together. |
 | [convolution](convolution.md) | Only the kernel is stored. |
 | [scattered-groups](scattered-groups.md) | Projections between scattered cells are drawn as if those adjoined. |
 | [synapse-lists](synapse-lists.md) | Only a module's holders keep its lists, in pieces. |
@@ -98,6 +99,7 @@ The [manual](../docs/README.md) has the present.
 | [leaders-that-stall](leaders-that-stall.md) | Members wait for a stalled leader, and need it less. |
 | [samples-that-left-in-time](samples-that-left-in-time.md) | A follower asks for the lead if the leader refuses samples that it had in time. |
 | [samples-of-a-late-run](samples-of-a-late-run.md) | Seals follow the clock however late the run is, and the backlog stays on disk. |
+| [hearings-beside-a-dead-member](hearings-beside-a-dead-member.md) | A member that sat a hearing out is awaited only for the new outage. |
 | [markers-for-very-late-input](markers-for-very-late-input.md) | Members search the whole log, so that very late input gets its marker. |
 | [cameras](cameras.md) | A large sample stays as it was packed, and members only name it to each other. |
 | [inputs-for-experiments](inputs-for-experiments.md) | Lock-step saves within a block by stubs. Interventions are one more sensor. |
@@ -176,8 +178,9 @@ The [manual](../docs/README.md) has the present.
 |---|---|
 | [forks](forks.md) | A fork's disks are written as those of a run that has saved its past. |
 | [forks-that-lose-nothing](forks-that-lose-nothing.md) | No holder makes up a fork's first state. |
-| [forks-that-share](forks-that-share.md) | A fork takes its parent's chunks by hard links. |
+| [forks-that-share](forks-that-share.md) | A fork takes its parent's chunks by hard links, once it has checked them. |
 | [edited-forks](edited-forks.md) | State carries over to an edited model by name. |
+| [spikes-under-way-in-an-edit](spikes-under-way-in-an-edit.md) | A copy of the new rule delivers the last step's spikes. A projection with several delays must keep its rule. |
 | [resets](resets.md) | A reset is one entry of the log, and acts in all modules or none. |
 | [trials-in-process](trials-in-process.md) | Trials step the engines in the calling process, and save nothing. |
 | [reduced-probes](reduced-probes.md) | A probe can sum its cells exactly, or follow weights. |
