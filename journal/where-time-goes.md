@@ -255,3 +255,8 @@ While the run lost time, its critical path waited for frames for 46% of it, comp
 In the next three longest spells both twins lost 15 to 32% of their time. No loop of reach 6 is among the causes. Some 30 ticks are late at the very start of a run.
 
 On Zen 4 the wall is another: a region costs 1.5 ms, so the plan must cut two or three loops of reach 6, and [the run's own packets](price-of-a-packet.md) lengthen their hops.
+
+## The fourth questions for separate machines
+
+12. Which step of the input log's path makes ticks late: the leader's turn, a change of leader, a sync, or the way to the module? And what does a tick without a sample add?
+13. Why are the first ticks late?
