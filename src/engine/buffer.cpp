@@ -71,7 +71,9 @@ class SharedPages {
 
 void touch_memory_ahead() {
   for (const std::shared_ptr<char>& pages : SharedPages::of_process().present_and_next()) {
-    if (pages) madvise(pages.get(), kSharedBytes, MADV_POPULATE_WRITE);
+    // Page by page, since no other thread can map memory during a call.
+    for (std::size_t at = 0; pages && at < kSharedBytes; at += kHugePage)
+      madvise(pages.get() + at, kHugePage, MADV_POPULATE_WRITE);
   }
 }
 

@@ -106,8 +106,9 @@ void Stepper::build(Parallel& parallel) {
   if (lists_ && !lists_->empty()) first_state_ = engine_->save({});
   lists_.reset();
   // Its threads will take several MB for their sums when the first spikes come.
-  constexpr NeuronId kManyNeurons = 250'000;
-  if (threads_ > 1 && run_->model.part(module_).neurons.size() > kManyNeurons) engine::touch_memory_ahead();
+  constexpr NeuronId kManyNeurons = 50'000;
+  if (run_->options.paced && threads_ > 1 && run_->model.part(module_).neurons.size() > kManyNeurons)
+    engine::touch_memory_ahead();
 }
 
 // Pages that have not come yet hold anything meanwhile. That cannot reach the others, since the spikes are
