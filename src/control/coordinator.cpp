@@ -190,7 +190,7 @@ void Coordinator::keep_a_seat_apart() {
 }
 
 void Coordinator::watch_seats() {
-  seats_.see_members(log_.members(), context_.now);
+  seats_.see_members(log_.members(), context_.progress.entries, context_.now);
   for (const NodeId member : log_.members()) {
     const bool voteless = context_.running() && detector_.up(member) && !detector_.report(member)->voting;
     seats_.see_standing(member, voteless, context_.now);

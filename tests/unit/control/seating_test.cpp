@@ -57,11 +57,11 @@ TEST_F(SeatingTest, ALeaderStaysForAMomentsStallAmongMachinesAsBadAndDuringACatc
   EXPECT_EQ(better_leader(context, detector), kNoNode);
 }
 
-TEST_F(SeatingTest, AFollowersSeatMovesOnlyAfterALongSpellAndToAFarBetterMachine) {
+TEST_F(SeatingTest, AFollowersSeatMovesAfterSomeSecondsAndToAFarBetterMachine) {
   machines[2].stolen = 0.4;
-  wait(5 * kSecond);
+  wait(kSecond / 2);
   EXPECT_EQ(successor(), kNoNode);
-  wait(15 * kSecond);
+  wait(2 * kSecond);
   EXPECT_EQ(successor(), 3);
   machines[3].stolen = 0.25;
   wait(kSecond);
