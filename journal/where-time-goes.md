@@ -260,3 +260,5 @@ On Zen 4 the wall is another: a region costs 1.5 ms, so the plan must cut two or
 
 12. Which step of the input log's path makes ticks late: the leader's turn, a change of leader, a sync, or the way to the module? And what does a tick without a sample add?
 13. Why are the first ticks late?
+
+[Seats on bad machines](seats-on-bad-machines.md) has the answers, and every run.
