@@ -43,8 +43,7 @@ NodeId better_leader(const RunContext& context, const FailureDetector& detector)
 NodeId follower_on_a_bad_machine(const RunContext& context, const FailureDetector& detector) {
   for (const NodeId member : context.members) {
     const Trend& lost = detector.capacity()[member].lost;
-    if (is_sensing(context) && member != context.self && lost.lasting() > kLossOfABadSeat)
-      return member;
+    if (is_sensing(context) && member != context.self && lost.lasting() > kLossOfABadSeat) return member;
   }
   return kNoNode;
 }
