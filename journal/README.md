@@ -137,6 +137,7 @@ The [manual](../docs/README.md) has the present.
 | [guests](guests.md) | A move takes a copy's computing, and leaves its record. |
 | [head-starts](head-starts.md) | A guest fetches only a fresh state. |
 | [bad-weather](bad-weather.md) | Machines are left by their measured lost time, and only under real strain. |
+| [seats-on-bad-machines](seats-on-bad-machines.md) | A seat of the input log leaves a bad machine within seconds. |
 | [overloaded-runs](overloaded-runs.md) | A run that stays late reports less, and waits longer before it blames a node. |
 | [memory-when-late](memory-when-late.md) | The log's chunks are bounded in bytes, and reports do not queue. |
 
