@@ -2,11 +2,16 @@
 // cluster can keep pace. A clock shows its true reading divided by that, so all processes agree, deadlines
 // and durations convert alike, and no lock is needed that could hide a race. TCP's timers keep true time.
 #include <dlfcn.h>
+#include <linux/futex.h>
 #include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
+#include <sys/syscall.h>
 #include <sys/timerfd.h>
 
+#include <array>
+#include <bit>
+#include <cstdarg>
 #include <cstdint>
 #include <cstdlib>
 #include <ctime>
@@ -30,9 +35,9 @@ timespec true_time(const timespec& time) {
 }
 
 // Calls the C library's function of that name.
-template <auto Replacement, class... Arguments>
-int original(const char* name, Arguments... arguments) {
-  static const auto function = reinterpret_cast<int (*)(Arguments...)>(dlsym(RTLD_NEXT, name));
+template <auto Replacement, class Result = int, class... Arguments>
+Result original(const char* name, Arguments... arguments) {
+  static const auto function = reinterpret_cast<Result (*)(Arguments...)>(dlsym(RTLD_NEXT, name));
   return function(arguments...);
 }
 
@@ -81,6 +86,23 @@ int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mutex, cl
   return original<pthread_cond_clockwait>(__func__, condition, mutex, clock, &asked);
 }
 
+// A std::future and an idle compute thread wait with this.
+long syscall(long number, ...) noexcept {
+  std::array<long, 6> words{};
+  va_list arguments;
+  va_start(arguments, number);
+  for (long& word : words) word = va_arg(arguments, long);
+  va_end(arguments);
+  auto [address, operation, value, time, other, mask] = words;
+  const int command = static_cast<int>(operation) & FUTEX_CMD_MASK;
+  timespec asked{};
+  if (number == SYS_futex && (command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET) && time != 0) {
+    asked = true_time(*std::bit_cast<const timespec*>(time));
+    time = std::bit_cast<long>(&asked);
+  }
+  return original<syscall, long>(__func__, number, address, operation, value, time, other, mask);
+}
+
 // Python waits with these two.
 int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex, const timespec* deadline) {
   const timespec asked = true_time(*deadline);
@@ -93,3 +115,6 @@ int sem_clockwait(sem_t* semaphore, clockid_t clock, const timespec* deadline) {
 }
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
+
+// Before there are threads: one that waited for another to look it up would do so with syscall().
+[[gnu::constructor]] static void look_up_syscall() { syscall(SYS_getpid); }
