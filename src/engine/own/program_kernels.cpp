@@ -1,5 +1,6 @@
 #include "engine/own/program_kernels.h"
 
+#include <algorithm>
 #include <bit>
 
 #undef HWY_TARGET_INCLUDE
@@ -168,7 +169,9 @@ struct Accumulator {
       if constexpr (std::is_same_v<In, Number>) {
         apply_in_place<In, kFunction>(values, count);
       } else {
-        alignas(64) Room<In> others;
+        // A single vector of doubles makes only half a vector of floats.
+        alignas(64) std::array<In, std::max(std::tuple_size_v<Room<In>>, hn::MaxLanes(TagOf<In>()))> others;
+        std::fill(others.begin() + count, others.end(), In{0});
         convert(values, others.data(), count);
         apply_in_place<In, kFunction>(others.data(), count);
         convert(others.data(), values, count);
