@@ -197,3 +197,40 @@ The other three changed tests of `regressions/input_log`, and `myelin_sim`, were
 The checker showed that it passed for nothing: with rarer checkpoints, a reserve still has the whole past at tick 9,000, and 0 of 16 runs recomputed anything. With the holders lost at 17,000, 8 of 8 did and said so. That is the only change.
 
 Two tests of edited forks now have one delay, since a change of rule over several is refused. The checker accepted those too.
+
+## A check from 2c7e7884 to d6b61f6b
+
+A model that wrote none of these changes read them. No seed was changed.
+
+| test | as strict? |
+|---|---|
+| `test_a_member_that_is_listed_again…` | Stricter. The old one was wrong: [rule 2](../docs/operations/failures.md#going-on-without-a-machine) already had a halted run wait for all three members. With `Member::written_off` made to return nothing, both forms failed: one by its new assertion, and one because saving stalled. The last verdict, on `stop`, was not reached |
+| `sharing_test.cpp` | Yes. The three refusals by address and generation went with that rule. Their subject, another history under the same id, is now tested by its digest, with damage and copying too |
+| `ABacklogOfLateTicks…` | Yes. Its backlog had to fit in a chunk, or the chunk's end would have passed it for nothing. The assertions are the same |
+| `test_another_rule_keeps_the_weights…` | Nearly. The second fork is a tick later, since one at the same tick is now refused, which a new test requires. It is compared with its own parent, within the same tolerances |
+| `SeatWatch.*`, `AFollowersSeatMoves…` | Yes. They follow the new times, and bound them on both sides. The longest rest and the time to catch up are now tested too |
+| `rigs/limits.py` | Yes. Only one new case limits the size of files |
+| `tools/sanitize.sh` | **Narrower.** It leaves out the fault test of resets, whose Python package that build lacks. So no sanitizer sees resets on real nodes that fail |
+| `full_node_cannot_be_drained…`, which left `open.txt` | Stricter, and the script is unchanged. It held in one run, which shows little for a bug that came only sometimes |
+| The other scripts, and `spec/` | Only comments changed |
+
+These ran through `tools/admit.sh` on d6b61f6b, at loads of about 110 to 210, and none failed:
+
+| tests | runs |
+|---|---|
+| The new ones of `test_shared_chunks.py`, `test_archive.py` and `test_edited_forks.py` | 50 |
+| `test_edited_rules.py`, and `test_another_rule_keeps_the_weights…` | 38, and then stopped for time. They are unpaced |
+| Both forms of `test_a_member_that_is_listed_again…`, and `test_the_command_waits_for_a_member…` | 25, likewise |
+
+By reading, the last of those needs the leader to miss a dead member within 3 s, which usually takes 1.1 s.
+
+**The quicker moves of seats cannot reach `make test`.** A voting member's seat goes only to a node with other cores, and no test there gives its nodes different ones. So no test of real processes has such a move either.
+`NodesThatShareTheirCoresTradeNoSeat` checks that only for the leader. It should also expect no `successor()`.
+
+**A drain still leaves two copies,** by reading. A holder's gap is passed over only if two other holders on two machines report those chunks, and no holder of the module is being drained. The check of `verify` then still gives the go-ahead.
+
+`promises.md` changed only in its links. These are weaker, and the manual says so:
+- A fork reads each chunk that it shares, so it takes longer with its parent's age. It copies many chunks of an unpaced run of 0.3.0.
+- A second change of a projection's rule at the same tick is refused.
+- A member that sat the last hearing out is awaited only for the new outage.
+- `lab --plastic` "does not keep pace", where it "nearly" did, and a busy sender has had 41% of its samples refused, and not 28%.
