@@ -231,6 +231,7 @@ The [manual](../docs/README.md) has the present.
 | [independent-check](independent-check.md) | Recorded histories against the promises, and what testers found. |
 | [independent-check-of-0.3.0](independent-check-of-0.3.0.md) | Such a check of 0.3.0. |
 | [independent-check-of-0.4.0](independent-check-of-0.4.0.md) | Such a check of 0.4.0. |
+| [last-sweeps-of-0.4.0](last-sweeps-of-0.4.0.md) | Fresh seeds, runs of earlier releases, the wheel, and the scripts of known bugs. |
 | [an-hours-soak](an-hours-soak.md) | 55 minutes of faults on a shared cluster. |
 | [changed-tests](changed-tests.md) | Whether changed tests stayed as strict, up to 0.3.0. |
 | [changed-tests-of-0.4.0](changed-tests-of-0.4.0.md) | The same for 0.4.0. |
