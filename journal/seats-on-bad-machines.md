@@ -49,7 +49,7 @@ So the last seconds tell, and whether the machine computes does not. A script re
 The last two gain less and never ran, so they are not built. With the chosen rule, 0.05 and 0.07% of the seals were over 20 ms old at their module, against 0.36 and 0.28%.
 
 In those runs the rest began at 4 s and doubled, but a newcomer that took the lead began again from none. It now follows the log's length, which every member knows, since a newcomer copies the whole log.
-That is 4 s for the first minute and about 17 s after five. **This form has not run on separate machines.**
+That is 4 s for the first minute and about 17 s after five. This form ran on separate machines only [later](where-time-goes.md#with-quicker-seats-b94578e2), with no run of the old rule beside it.
 
 ### Wrong guesses
 

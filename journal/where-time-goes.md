@@ -262,3 +262,79 @@ On Zen 4 the wall is another: a region costs 1.5 ms, so the plan must cut two or
 13. Why are the first ticks late?
 
 [Seats on bad machines](seats-on-bad-machines.md) has the answers, and every run.
+
+## The fifth questions for separate machines
+
+14. Where does the time of the finished 0.4.0 go, in turn with 0.3.0 and the first working commit?
+15. What does a power loss in a burst cost at full size, and does the record still equal its replay?
+
+## With quicker seats: b94578e2
+
+### Every run
+
+Set 14 was Zen 5 throughout, and was the only one tried. `lab` had seed 11, the rover and four readers, of which one read every module. The runs are in their order, and the nodes were started anew for each.
+
+| build | s | s a second | late, % | worst, ms | readable at p99.9, ms | refused, %; longest gap | the rover's stolen time, % | cores | messages a tick |
+|---|---|---|---|---|---|---|---|---|---|
+| **b94578e2** | 300 | 1.00 | **0.023** | 7 | 124 | 1.37; 40 | 9 | 78 | 145 |
+| 0.3.0 | 75 | 1.00 | 24.0 | 1,716 | 745 | 0.04; 3 | 4 | 90 | 204 |
+| b94578e2 on `burst`, with a power loss | 24.9 | 1.00 | 22.9 | 659 | 380 | 0.40; 15 | 4 | 89 | 183 |
+| 50d8c52 | 10 | 1.84 | 100 | 8,343 | 8,815 | 23.4; 28 | 22 | 157 | 377 |
+| **b94578e2** | 75 | 1.00 | **0.77** | 70 | 136 | 0.13; 45 | 4 | 78 | 137 |
+| 0.3.0 | 75 | 1.00 | 36.7 | 1,629 | 703 | 0.20; 46 | 6 | 91 | 246 |
+| 50d8c52 | 10 | 1.95 | 100 | 9,487 | 9,650 | 1.03; 37 | 1 | 167 | 370 |
+| **b94578e2** | 75 | 1.00 | **0.13** | 7 | 131 | 0.85; 24 | 10 | 78 | 125 |
+| 0.3.0 | 75 | 1.00 | 3.3 | 126 | 399 | 0.21; 12 | 9 | 88 | 210 |
+| 50d8c52 | 10 | 1.71 | 100 | 7,139 | 2,628 | 0.13; 4 | 1 | 151 | 377 |
+
+Over its 450 s of `lab`, b94578e2 had 0.17% of its ticks late, and 0.3.0 had 21% over 225 s. So the goal of 0.1% is **missed**, as is 50 ms in one run, and that of a tenth of 0.3.0's share is met in each pair. This is not the three times five minutes that the goal asks for.
+Only `burst` was replayed. Each new run of `lab` had a gap of over 20 samples, so by the target's rule none counts. `computed_once` was 0.001 to 0.002, against 0.009 to 0.048.
+
+**More samples were refused than under 0.3.0 in two of the three pairs,** and in the last with as much time stolen from the rover. Why is not traced. Set 7 left the same doubt, and set 13 showed no cost of the quicker seats.
+
+### The table
+
+This is the run of five minutes.
+
+| | measured | the limit, and its count |
+|---|---|---|
+| late ticks; the worst | 69 of 300,000; 7 ms | none: 10 to 15 good machines stood idle in every spell |
+| a simulated second, unpaced | 0.70 s for the replay of `burst` | about 0.4, as counted for 0.3.0 above |
+| cores | 78 | about 40, likewise |
+
+| phase | half | 90% | last |
+|---|---|---|---|
+| nodes have the run | 2.49 s | 2.50 s | 2.51 s |
+| nodes have built it | 2.80 s | 2.83 s | 2.89 s |
+| modules finish a typical tick | 8.4 ms early | 8.3 ms early | 8.1 ms early |
+| the slowest 1% | 8.3 ms early | 7.4 ms early | 5.9 ms early |
+| the slowest 0.1% | 7.5 ms early | 4.9 ms early | 2.8 ms early |
+
+| request | typical | slowest 1% |
+|---|---|---|
+| a tick becomes readable | 49 ms | 106 ms |
+| an actuator's value arrives | 7.7 ms early | 0.3 ms late |
+
+Of 4,123 refused samples, 691 left late and 3,432 were held up on their way, which is 1.1% of all against a goal of 0.2. Only 94 had reached some member in time.
+
+| computing | sending | receiving | logs and jobs | disk | network and kernel | stolen | idle |
+|---|---|---|---|---|---|---|---|
+| 29% | 2.7% | 1.6% | 1.7% | 0.5% | 8.2% | 4.6% | 52% |
+
+A machine sent 5.0 packets a ms, or 7.4 MB/s, and wrote 12 MB/s. Of 275 moves, 10 were called off; the median took 0.50 s, and one in ten over 1.0. Seats moved 19 times.
+While the run lost time, its critical path waited for samples for 33% of it, computed for 31%, waited for frames for 30%, and was stalled for 5%. Otherwise the idle cores wait for the pacer.
+
+**Why the last were last.** There were five spells, of at most 26 ticks, and none at the start. The input log held up 30 of the late ticks, one module on a slower machine 23, and slow links 16.
+The run with 0.77% shows what stands in the way. One spell had 574 of its 581 late ticks: both machines of three modules lost 35 and 18% of their time. The first move away had been ordered about 0.1 s before it began, and the two took 1.0 s each.
+
+### A power loss in a burst
+
+Only this run had the nodes' data on a slower disk, which drops unsynced writes with the power. The machine computed three modules and had no seat.
+It lost its power within 0.4 s of the second burst's start, while that was being computed, and was called failed at saved tick 15,072. It stayed off until the replay had ended.
+
+| burst | worst lateness, ms | on time after, s | goal, both **missed** |
+|---|---|---|---|
+| at tick 5,000, with no fault | 574 | 2.0 | 500 ms, 1 s |
+| at 15,000, with the loss | 659 | 3.4 | 500 ms, 2 s |
+
+*On time* is 200 ticks in a row that are at most 10 ms late. All 24,900 ticks of all 40 modules equalled the replay, and the three readers of one module each had the same digests.
