@@ -325,7 +325,7 @@ A machine sent 5.0 packets a ms, or 7.4 MB/s, and wrote 12 MB/s. Of 275 moves, 1
 While the run lost time, its critical path waited for samples for 33% of it, computed for 31%, waited for frames for 30%, and was stalled for 5%. Otherwise the idle cores wait for the pacer.
 
 **Why the last were last.** There were five spells, of at most 26 ticks, and none at the start. The input log held up 30 of the late ticks, one module on a slower machine 23, and slow links 16.
-The run with 0.77% shows what stands in the way. One spell had 574 of its 581 late ticks: both machines of three modules lost 35 and 18% of their time. The first move away had been ordered about 0.1 s before it began, and the two took 1.0 s each.
+The run with 0.77% shows what stands in the way. One spell had 574 of its 581 late ticks: both machines of three modules lost 35 and 18% of their time. The first move away had been ordered just before it began, and the two took 1.0 s each.
 
 ### A power loss in a burst
 
