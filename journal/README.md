@@ -31,6 +31,7 @@ The [manual](../docs/README.md) has the present.
 | [engine-few-cells](engine-few-cells.md) | Input onto a few cells has one subrow for each spike, in sums that slide. |
 | [a-tick-inside-a-node](a-tick-inside-a-node.md) | Subrows are drawn, decoded and added in one loop, since the other hyperthread sets the floor. |
 | [kernels-on-zen-4](kernels-on-zen-4.md) | Static synapses are near their floor. A volley sums only its silent sources. |
+| [kernels-against-0.3.0](kernels-against-0.3.0.md) | Where the kernels stopped: each goal's figure, the cycles for an event, and the designs that were tried. |
 | [engine-conductance-cells](engine-conductance-cells.md) | A calm neuron takes one step, and any other a fixed number of substeps. |
 | [alpha-cells-and-sheets](alpha-cells-and-sheets.md) | Alpha synapses add two arrays only where they are used. Also conductance probes, and the `gaussian` rule. |
 | [own-cells](own-cells.md) | Equations become a graph that is interpreted, so a model runs no code. |
