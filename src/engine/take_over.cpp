@@ -103,6 +103,7 @@ void ModuleEngine::deliver_last_arrivals(const History& own, const Kinship& kins
       const NeuronRange slots = overlap(group.slots, layout_.rest_of_band(slot));
       slot = slots.last;
       learning_.deliver(1, slots, space, state_);
+      if (group.own) group.own->absorb_arrivals(slots, state_);
     }
   }
   learnt_.load(weights);

@@ -1,5 +1,7 @@
 #include "fork/inheritance.h"
 
+#include <fmt/format.h>
+
 #include <future>
 #include <utility>
 

@@ -189,15 +189,12 @@ class Comparison {
       if (kinship_.projections[index]) continue;
       if (carried_.tick > 0) check_spikes_under_way(index, *origin);
       kinship_.with_other_rule[index] = *origin;
-      if (projection.plasticity) carried_.afresh.push_back(traces_of(model_, index));
+      if (projection.plasticity)
+        carried_.afresh.push_back("the traces of " + describe_projection(model_, index));
     }
   }
 
  private:
-  static std::string traces_of(const Model& model, std::uint32_t index) {
-    return "the traces of " + describe_projection(model, index);
-  }
-
   // For a projection with another rule.
   void check_spikes_under_way(std::uint32_t index, std::uint32_t origin) const {
     // Spikes that are past its least delay are in the former rule's state, which no other rule can read.
@@ -206,12 +203,11 @@ class Comparison {
           "{} has several delays, so another rule would lose spikes that are under way on it: keep its "
           "rule, and freeze it with --set-projection if it is to stop learning",
           describe_projection(model_, index)));
-    // The parent's cells have the input of the last step already.
-    if (parent_.carried && parent_.carried->tick == carried_.tick &&
-        std::ranges::count(parent_.carried->afresh, traces_of(parent_, origin)) > 0)
+    // If any edit at that tick gave it its rule, the parent's cells have the last step's input already.
+    if (parent_.carried && parent_.carried->tick == carried_.tick && parent_.projections[origin].plasticity)
       throw InputError(fmt::format(
-          "{} has got a new rule at that very tick, so another would deliver some spikes twice: fork a tick "
-          "later, or fork the parent's parent",
+          "{} may have got a new rule at that very tick, so another could deliver some spikes twice: fork a "
+          "tick later, or make all edits in one fork",
           describe_projection(model_, index)));
   }
 

@@ -7,6 +7,11 @@ import pytest
 AT, END = 50, 58
 QUICK = {"pace": False, "threads": 1}
 CELLS = {"v_rest": 0, "v_reset": -1, "v_thresh": 1e8, "tau_m": 2, "tau_syn_E": 1}
+# The second has feedback, and so is computed in double precision.
+EQUATIONS = {
+    "leaky": "dv/dt = g - v/2; dg/dt = -g",
+    "adapting": "dv/dt = g - v/2 - u; du/dt = (v/10 - u)/5; dg/dt = -g",
+}
 # Each module of targets: its kind of cell, its step, and whether the sources are in it too.
 TARGETS = {
     "far": ("IF_curr_exp", 1, False),
@@ -14,6 +19,8 @@ TARGETS = {
     "alpha": ("IF_curr_alpha", 1, True),
     "fine_far": ("IF_curr_exp", 0.5, False),
     "fine_near": ("IF_curr_exp", 0.5, True),
+    "own_far": ("leaky", 0.5, False),
+    "own_near": ("adapting", 0.5, True),
 }
 
 
@@ -28,9 +35,11 @@ def brain(rule):
         "own": lambda: model.synapse("own", on_pre="post += w"),
     }[rule]()
     beside = myelin.stdp(w_max=2, delay_is="axonal")
+    for cell, equations in EQUATIONS.items():
+        model.cell(cell, equations, receptors={"only": "g"})
     for name, (cell, step, is_near) in TARGETS.items():
         module = model.module(name, step=step)
-        targets = module.population("p", 3, cell, params=CELLS, initial={"v": 0})
+        targets = module.population("p", 3, cell, params={} if cell in EQUATIONS else CELLS, initial={"v": 0})
         home = module if is_near else model.module(name + "_sources", step=step)
         sources = home.population("s", 40, "SpikeSourcePoisson", params={"rate": 400})
         weights = myelin.uniform(0.5, 1) if name == "far" else 1
@@ -76,8 +85,10 @@ def test_cells_that_add_their_input_a_step_later_lose_none(cli, before, after):
 def test_a_second_rule_at_the_same_tick_is_refused(cli):
     expected = potentials(myelin.run(brain("static"), "parent", END, **QUICK))
     myelin.fork("parent", "first", AT, END, model=brain("own"), **QUICK)
-    with pytest.raises(myelin.InputError, match="has got a new rule at that very tick"):
-        myelin.fork("first", "second", AT, END, model=brain("static"), **QUICK)
+    myelin.fork("first", "edited_again", AT, END, interventions=True, **QUICK)
+    for parent in ("first", "edited_again"):
+        with pytest.raises(myelin.InputError, match="got a new rule at that very tick"):
+            myelin.fork(parent, "second", AT, END, model=brain("static"), **QUICK)
     myelin.fork("first", "later", AT + 1, END, model=brain("static"), **QUICK)
     with myelin.connect("later") as run:
         last = np.concatenate([batch.values[1] for batch in run.probes(["near"])])[-1]

@@ -284,6 +284,16 @@ void OwnCells::take_over(const OwnCells& former, const CellState& from, NeuronRa
   }
 }
 
+void OwnCells::absorb_arrivals(NeuronRange slots, CellState& state) const {
+  for (std::size_t receptor = 0; receptor < cell_.receptors.size(); ++receptor) {
+    const std::uint32_t variable = cell_.receptors[receptor].variable;
+    for (std::uint32_t slot = slots.first; slot < slots.last; ++slot) {
+      const double arrived = std::exchange(state.arrivals(receptor)[slot], 0.0F);
+      if (arrived != 0) store(variable, slot, state.array(variable)[slot] + arrived, state);
+    }
+  }
+}
+
 void OwnCells::set(std::uint32_t variable, std::uint32_t slot, double value, CellState& state) {
   for (std::uint32_t receptor = 0; receptor < cell_.receptors.size(); ++receptor) {
     if (cell_.receptors[receptor].variable != variable || !responds_next_tick(population_.cell)) continue;

@@ -44,6 +44,8 @@ class OwnCells {
 
   // Takes the variables that have the same names in an edited model's parent.
   void take_over(const OwnCells& former, const CellState& from, NeuronRange slots, CellState& state) const;
+  // Adds the arrivals to their receptors' variables, as the next step would first do. A saved state has none.
+  void absorb_arrivals(NeuronRange slots, CellState& state) const;
 
   bool fails_unless_finite = true;
 
