@@ -28,6 +28,7 @@ Inspection inspect_all(std::span<const double> values) {
     sums = sums + (bits ^ hn::ShiftRight<32>(bits));
     finite = hn::And(finite, hn::Abs(some) < doubles(kPastFloats));
   });
+  sums = sums & longs(UINT32_MAX);  // or their signed sum overflows
   return {static_cast<std::uint32_t>(hn::GetLane(hn::SumOfLanes(kLong, sums))), hn::AllTrue(kDouble, finite)};
 }
 
