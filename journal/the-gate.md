@@ -144,3 +144,17 @@ So a test that restarts all nodes must see the saved mark move before it takes a
 
 A search for that pattern found one more that leans on time: `test_two_members_alone_can_confirm_a_lesion…` of 0.3.0 gives a member 1 s to sync a reopening, since `status` does not show that. It passed 16 of 16 at a load of about 90, and is unchanged.
 So did the three other tests of real processes that had been changed without an admission.
+
+## Three failures at a load of 160 to 200
+
+**`test_a_new_fork_is_not_behind_its_fork_point`** failed in its set-up, a step of 5,000 ticks to the run's end: `the run ended at tick 5000, and may lack some of the step's samples`. All had been accepted.
+In lock-step only the leader answers. If the lead changed before the old leader had applied a seal, and the new one had applied it as a follower, nobody gave those receipts. The robot asks again, but a local run's nodes end some 50 ms after its last tick.
+A member now keeps the acceptances that it has withheld, for unsaved ticks, and gives them when it takes over. Letting followers answer was rejected, since a step counts on the leader's status having all that it has receipts for. Keeping the nodes up for longer would only have narrowed the race.
+
+| that step alone, at loads of 140 to 200 | failed |
+|---|---|
+| before | 3 of 184 |
+| before, with random nodes paused for 12 ms | 17 of about 740 |
+| after, with those pauses | 0 of 600 |
+
+`LockstepSealerTest.ANewLeaderGivesTheReceipts…` holds it.

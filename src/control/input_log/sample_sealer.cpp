@@ -19,6 +19,8 @@ using AnswerOutcome = msg::Answer::Outcome;
 
 constexpr Tick kUnpacedStride = 1024;
 constexpr std::size_t kMaxWaiters = 64;
+// Twice what a step has under way.
+constexpr std::size_t kMostWithheld = 8192;
 // A backlog goes through the log a little at a time, or it would drown the heartbeats and depose each leader.
 constexpr std::size_t kValuesUnderWay = 1 << 17;
 // With slow commits that would not keep up with the clock, so more may follow at twice the clock's speed.
@@ -88,6 +90,7 @@ void SampleSealer::follow_clock() {
     set_offer(pending, {});
   }
   pending_.clear();
+  withheld_.clear();
   awaited_ = {};
   wanted_.clear();
   overdue_.clear();
@@ -538,11 +541,33 @@ void SampleSealer::poll(bool may_log, std::optional<Tick> sensed, SilentSeals* s
     const Tick to = sealable(sensed);
     if (to > proposed_ || changed) propose(to, silent);
   }
+  send_answers();
+}
+
+// A step asks the leader what is supplied, so in lock-step no receipt may be ahead of the leader's ledger. A
+// member that takes over gives those that the last leader may owe: the run may end before a client asks
+// again.
+void SampleSealer::send_answers() {
+  const bool may_answer = leadership_ != 0 || !context_.run->options.lockstep;
+  while (!withheld_.empty() &&
+         (std::get<1>(withheld_.front()) < ledger_.progress().saved || withheld_.size() > kMostWithheld))
+    withheld_.pop_front();
+  for (; may_answer && !withheld_.empty(); withheld_.pop_front()) {
+    const auto& [peer, tick, fingerprint] = withheld_.front();
+    answers_[peer].answers.push_back({tick, AnswerOutcome::kAccepted, fingerprint});
+  }
   for (auto& [peer, answers] : answers_) {
+    if (!is_client(peer)) continue;
     answers.sensor = sensor_;
-    // A step asks the leader what is supplied, so no receipt may be ahead of the leader's ledger.
-    if (is_client(peer) && (leadership_ != 0 || !context_.run->options.lockstep))
+    if (may_answer) {
       context_.send(peer, std::move(answers));
+      continue;
+    }
+    // Only an acceptance holds however late it comes.
+    for (const msg::Answer& answer : answers.answers) {
+      if (answer.outcome == AnswerOutcome::kAccepted)
+        withheld_.emplace_back(peer, answer.tick, answer.fingerprint);
+    }
   }
   answers_.clear();
 }

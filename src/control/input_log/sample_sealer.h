@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <set>
+#include <tuple>
 
 #include "consensus/replicated_log.h"
 #include "control/input_log/awaited_samples.h"
@@ -111,6 +112,7 @@ class SampleSealer {
   void refuse(const Waiter& waiter, Tick tick, std::string error);
   void note_refusal(const Pending& pending);
   void resolve();
+  void send_answers();
   Tick overdue_in(Tick tick) const;
   Tick overdue() const { return overdue_in(current_tick()); }
   Tick witness_end() const;
@@ -154,6 +156,8 @@ class SampleSealer {
   bool unjudged_ = false;        // some may lack `on_time`
   ClockGaps gaps_;               // meanwhile
   std::map<Peer, msg::Answers> answers_;
+  // In lock-step: what it has found accepted while it did not lead.
+  std::deque<std::tuple<Peer, Tick, msg::Fingerprint>> withheld_;
   std::int64_t resolved_at_entry_ = 0;
   std::int64_t resolved_at_search_ = 0;
   bool offered_ = false;

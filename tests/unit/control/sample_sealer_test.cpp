@@ -669,6 +669,21 @@ TEST_F(LockstepSealerTest, ASampleThatCameAfterARefusedRepeatGetsItsMarker) {
   EXPECT_THAT(answers(), ElementsAre("0 accepted", "1 ", "1 late"));
 }
 
+TEST_F(LockstepSealerTest, ANewLeaderGivesTheReceiptsOfUnsavedTicksThatItAppliedWithoutTheLead) {
+  for (const Tick tick : {0, 1, 2}) offer(tick);
+  log.reign = 0;
+  commit();
+  offer(2, {3, 4});
+  ledger.apply(entry::Save{.from = 0, .to = 1, .digests = {1, 2}});
+  commit();
+  EXPECT_THAT(answers(), IsEmpty());
+  log.reign = 2;
+  commit();
+  EXPECT_THAT(answers(), ElementsAre("1 accepted", "2 accepted"));
+  commit();
+  EXPECT_THAT(answers(), IsEmpty());
+}
+
 struct ReplaySealerTest : SampleSealerTest {
   ReplaySealerTest() : SampleSealerTest(with_mode(SensorMode::kReplay)) {}
 };
