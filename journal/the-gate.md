@@ -158,3 +158,8 @@ A member now keeps the acceptances that it has withheld, for unsaved ticks, and 
 | after, with those pauses | 0 of 600 |
 
 `LockstepSealerTest.ANewLeaderGivesTheReceipts…` holds it.
+
+**`test_a_chunk_that_is_damaged_in_every_copy…`**: the nodes had recomputed the chunk 0.5 s before the run's end, and `resume` left without saying so. By reading, its last survey had shown headway, which makes a loss count as new, and so as not worth waiting for.
+The command now stays until it has told how a refill that it announced has ended. No test plants that moment.
+
+**`test_a_film_that_is_sent_at_once_and_ahead_is_accepted`** is of 0.3.0 and judges by time. Its nodes were without a leader for seconds at a stretch. It had passed at loads of about 100, and is unchanged.

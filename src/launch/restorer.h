@@ -27,6 +27,8 @@ class Restorer {
   Nanos surveyed_at() const { return surveyed_at_; }
   // A loss has lasted for long enough that the nodes are told to wait.
   bool tells() const { return tells_; }
+  // The user has been told that the nodes recompute a module, and not yet how that has ended.
+  bool follows_refill() const { return attends() && !refilled_.empty(); }
   // For the progress line, or empty.
   std::string progress() const;
 

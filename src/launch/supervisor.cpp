@@ -203,6 +203,7 @@ bool Supervisor::awaits_record() const {
   if (restorer_.computes()) return true;
   // Its nodes may have gone to another run.
   if (!last_.led && (!restorer_.busy() || looked_at_ > led_at_ + kTimeToReach)) return false;
+  if (restorer_.follows_refill()) return true;
   if (loss_found_at_)
     return restorer_.attends() || restorer_.surveyed_at() < *loss_found_at_ + kTimeToReportLoss;
   // A run that had finished before is resumed for the sake of its record.
