@@ -246,3 +246,17 @@ The floor does the work of the first two, and the seating of cut loops that of `
 | 5 | 4.15; 3,141 | 35 | 32.4; 18,972 | 207 |
 
 The goal of a tenth, with no spell over 300, is **missed**: the means are 13.6 and 6.6%. Only seeds 3 and 4 had a quiet host in both runs. Seed 5 was not repeated or traced, so the host may not be all of its cause.
+
+The same again with b94578e2, whose seats move sooner, on a host that was worse still. Every record equalled its replay. The waits are core-seconds over the run and its replay.
+
+| seed | 0.3.0: late, %; longest spell | waited, s | b94578e2 | waited, s |
+|---|---|---|---|---|
+| 1 | 1.61; 197 | 2 | 0.06; 39 | 12 |
+| 2 | 17.4; 17,190 | 923 | 7.62; 6,710 | 71 |
+| 3 | 0.12; 20 | 5 | 43.7; 43,588 | 1,861 |
+| 4 | 100; 99,968 | 1,407 | 40.1; 28,130 | 648 |
+| 5 | 42.5; 41,530 | 282 | 0.09; 15 | 0 |
+
+The means are 32 and 18%, so the goal is **missed** again, and only seed 1 had a quiet host in both runs. Seed 5 had 0.09% on a quiet host, so its weather alone did not cause the 32% above.
+Of both tables, the five runs of 0.4.0 that waited under 30 s had 0.06 to 0.43% late, and the four such of 0.3.0 had 0.12 to 6.8%. No run was traced.
+On the quiet host, 0.4.0 used 9.4 and 9.6 cores against 8.2 and 8.4, and its ticks were readable at p99.9 after 114 and 128 ms against 75 and 91.

@@ -22,6 +22,16 @@ The host kept the cores waiting for 1, 9 and 24 core-seconds in the turns of 0.3
 | `Izhikevich` alone at 0.25 ms | 1 | 0.41, 0.42, 0.54 | 0.52, 0.54, 0.51 | 1.26 | 1.05 |
 | EIF alone at 0.25 ms | 1 | 1.26, 1.29, 1.35 | 1.95, 1.57, 1.53 | 1.21 | 1.05 |
 
+Three more turns, with b94578e2 on another such machine, also noted the core-seconds that were stolen during each run. Those of over one are in brackets:
+
+| | 0.3.0 | 0.4.0 | Ratio of medians: of all six runs; of these without theft |
+|---|---|---|---|
+| `region` on one thread | 1.12, 1.07, 1.05 | 0.89, 1.04, 0.91 | 0.84; 0.86 |
+| microcircuit on 28 | 0.29, 0.27, 0.28 | 0.20, 1.98 (29), 0.21 | 0.92; 0.73 |
+| multi-area on 31 | 12.1, 10.7, 10.0 | 8.4, 21.9 (94), 9.0 | 1.32; 0.81 |
+
+So a quiet host shows gains, though short of the goals. In both sets the host took more from 0.4.0's runs of these. Whether that was chance, and whether 0.4.0 suffers more from the same theft, is open.
+
 ## The survey
 
 `compare_builds.py --groups engine rules --together --turns 1 --jobs 12` ran three times on such a machine, whose host was then quiet. The median of 101 models was 0.96 each time. Of 15 to 17 that were over 1.05, these were so in all three:
