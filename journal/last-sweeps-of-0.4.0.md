@@ -7,7 +7,7 @@ The aim needs about three times that even with only a few seeds of the dear mode
 
 ## Seeds
 
-Seeds are 1,013 apart unless the table says otherwise, so that a short series meets all [features](../docs/internals/testing.md#modes). "391 of 421" means that a sweep was ended with 30 of its first 421 not run.
+Seeds are 1,013 apart unless the table says otherwise, so that a short series meets all [features](../docs/internals/simulation.md#modes). "391 of 421" means that a sweep was ended with 30 of its first 421 not run.
 
 | Mode | 2c7e7884 | 43a8b538 | b94578e2 |
 |---|---|---|---|
