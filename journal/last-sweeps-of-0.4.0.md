@@ -2,8 +2,8 @@
 
 The tester is a model that wrote none of Myelin but the one fix below. Other work kept the machine's 32 cores at a load of 60 to 200, so timings on real processes say little.
 
-**The aim was missed.** It was 3,000 fresh seeds each of the default mode and `--commands`, and 300 of each other mode. The final code, b94578e2, got 836, 836, and 2 to 89 of each other mode, in about 6,400 core-seconds.
-The aim needs about three times that even with only a few seeds of the dear modes. Nothing here ran on a later commit.
+**The aim was missed.** It was 3,000 fresh seeds each of the default mode and `--commands`, and 300 of each other mode. The frozen code, b94578e2, got 836, 836, and 2 to 89 of each other mode, in about 6,400 core-seconds.
+The aim needs about three times that even with only a few seeds of the dear modes. Only [the last section](#after-the-last-fixes) is of a later commit.
 
 ## Seeds
 
@@ -83,3 +83,29 @@ Of 323 scripts of known and mended bugs, 318 ran on b94578e2, and 306 held.
 | `paused_leader_holds_readers_for_over_a_second`, `returning_member_never_catches_up` | found the machine too busy |
 | `earlier_program_ruins_learning_run`, `earlier_nodes_run_without_learning`, `stop_does_not_name_a_local_runs_release` | not run, for lack of those releases' programs |
 | `two_launches_block_the_cluster`, `large_cluster_runs_out_of_descriptors` | not finished and not run, for lack of time and cores |
+
+## After the last fixes
+
+Another model that wrote none of Myelin swept **6b034cce**, at a load of 45 to 90. **It missed the aim too:** 2,714 seeds took 5,400 core-seconds, and 4 failed. Every series ran without gaps.
+
+| Mode | Seeds |
+|---|---|
+| default, 1,038 in all | 484 from 730000003; own cells, 138 from 5470000003; edited, 194 from 69100003; convolution, 104 from 735700003 by 307; random moves, 52 from 28100003; dense, 24 from 37100003; cameras, 42 from 77800003, **1 failed** |
+| `--commands`, 1,038 in all | 796 from 730000003, **1 failed**; 69 from 5470000003; replacements, 69 from 50750003, **1 failed**; slips, 104 from 51690003 |
+| `--forks` | 100 from 730000003; shared chunks, 3 from 87500003 by 7013 |
+| `--many-runs`, `failover`, `noise`, `ruin`, `diverge` | 104 each from 730000003 |
+| `drift`, `lost-pair`, `burst`, `series`, `late` | 4, 4, 3, 1 and 1 from 730000003 by 7013 |
+| `weather` | 620, and 1620, which **failed** |
+
+None of the four reported a loss or a wrong answer. Each failed again when it was run for its log, and none was tried on an earlier commit.
+
+| Seed | Kind | What it shows |
+|---|---|---|
+| `--commands` 50783432 | a refusal | After a founding was cut short and a member lost its disk, `resume` asks for n9, which was drained and retired long before. A machine that was listed again had taken n9 for an added one. That fits the known issue of a missed retirement. That `cluster up` ends it was **not tried** |
+| `--commands` 730768870 | a refusal | Readers ask for a member that was retired while another node was off, as in 640658452. `cluster up` was **not tried** here either |
+| 77827354 | a log that is kept too long, **not traced** | At the end a member has input log that it began 37,557 entries earlier. That was about when it had failing syncs, kills and a power cut |
+| `weather` 1620 | likewise, **not traced** | A keeper whose computing had moved away has module log that it began 18,720 ticks earlier. In both, the audit's bound may be what is wrong |
+
+The two scripts that had failed untraced ran once more, at a load of 86, and **both held**.
+`probes_stall_the_loop_at_every_chunk` was 13, 30 and 12 ms late after the chunks, with 233 late ticks in all. In `copying_old_ticks_freezes_a_camera_run` the longest gap was 0.1 s, and none of 300 frames was late.
+That points to the load as the cause, and does not prove it.
