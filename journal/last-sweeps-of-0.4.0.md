@@ -109,3 +109,17 @@ None of the four reported a loss or a wrong answer. Each failed again when it wa
 The two scripts that had failed untraced ran once more, at a load of 86, and **both held**.
 `probes_stall_the_loop_at_every_chunk` was 13, 30 and 12 ms late after the chunks, with 233 late ticks in all. In `copying_old_ticks_freezes_a_camera_run` the longest gap was 0.1 s, and none of 300 frames was late.
 That points to the load as the cause, and does not prove it.
+
+## The rest of the seeds
+
+On an idle machine, 6b034cce ran 5,102 more, so that it has had 3,000 each of the default and `--commands`, and 300 each of the six cheaper modes. These were started and read by a model that had written one of the last fixes. Each series goes by 307.
+
+| Mode | Seeds | Failed |
+|---|---|---|
+| default | 1,100 from 850000004; 200 each from 23100004, 63100004 and 5580000004; 100 each from 33100004 and 855700004; 62 from 77200004 | 0 |
+| `--commands` | 1,500 from 850000004; 162 from 5580000004; 150 each from 50200004 and 51200004 | 5 |
+| `--forks`, `--many-runs` | 197 each from 850000004 | 0 |
+| `failover`, `noise`, `ruin`, `diverge` | 196 each from 850000004 | 0 |
+
+All five are refusals with every machine back, and none reports a loss or a wrong answer. In 50228862, 5580022722 and 850016889, `resume` asks for a node that had been retired or drained and removed. In 50241756 a reader says that the cluster file lacks a node that the others have not retired.
+In 850137233 a fork was killed, its `stop` asked for a member that did not answer, and the halted fork then held the parent's nodes. None was traced further, and no remedy was tried. So 7 of the 3,000 seeds of `--commands` end in a refusal that the simulation forbids.
